@@ -26,12 +26,14 @@ With `verify`, whose proof sends the whole image, one join took 267 ms and one m
 Only 3 of 1,000 plain seeds reach the new path. With [an aim](../tests/sim/aims/standby_rejoins.script), 2,000 seeds without storage had 1,355 such joins, and 2,000 with it had 1,368. Every image was right.
 The planted bugs are `standbys_changes_ignored` and `standbys_leftovers_ignored`. See also [rejoin_test.cc](../src/protocol/checkpoint/rejoin_test.cc).
 
-## What is open
+## The rest
 
-Each of these takes two machines at fault, or a needless try and one. The state stays on a sound machine.
+Three ways were left, and [the fix of bug 600](bug-600-a-sick-primary-outlasted-its-turn.md) closes them as far as P3 allows.
 
-- A spare that has joined and then crawls holds the primary's one link, so the standby is turned away. To drop it would cost its warm copy, for a standby that may be dead. `AndIfTheSpareCrawlsInItsJoin` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
-- A standby times the window from when it learns of its eviction. If it stood still then, it dials too late. The record has no time that both machines could read.
-- A standby that is too slow even for the short resync misses the deadline.
+- A spare whose join stood still held the primary's one link. It now loses that to the standby.
+- A standby that learnt late of its eviction dialled too late. The primary now waits while the standby writes the record.
+- A standby's slow resync missed the deadline. It now has the overtime too.
 
-**Tests.** `APrimaryThatLearnsLateOfItsEvictionIsPairedWithAgain` and `APrimaryThatWasOnlyHeldUpIsPairedWithAgainThoughItsResyncIsSlow` in [standby_test.cc](../src/protocol/replica/standby_test.cc) are expected to fail. The second lets no byte of the image through until after the deadline.
+A primary still goes alone if no join ends within 1.6 s, which rule 20 allows. A spare whose join moves, however slowly, keeps the link after a claim, since it can't be told from a sound one with a large image.
+
+**Tests.** `AndIfTheSpareCrawlsInItsJoin` in [scripted_test.cc](../tests/sim/scripted_test.cc). `APrimaryThatLearnsLateOfItsEvictionIsPairedWithAgain` and `APrimaryThatWasOnlyHeldUpIsPairedWithAgainThoughItsResyncIsSlow` in [standby_test.cc](../src/protocol/replica/standby_test.cc).

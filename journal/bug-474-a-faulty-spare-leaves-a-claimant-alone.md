@@ -7,6 +7,6 @@ The spare's join fails, and it summons the standby, with which it can't pair eit
 
 **Cause,** by the trace and by reading. A feed doesn't use the lane that was cut, so the faulty machine is warm. And a standby rejoins only in the first attempt, never after a claim: see `Standby::spare_has_failed`.
 
-**Open.** No fix was tried. To let the standby rejoin after a claim too might be one.
+**Fix.** The standby asks for the primary's link after a claim too, and the primary waits for it: see [bug 600](bug-600-a-sick-primary-outlasted-its-turn.md). The script passes with 100 seeds.
 
-**Test.** `TwoSoundMachinesPairThoughAFaultySpareHasSummonedOne` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Test.** `TwoSoundMachinesPairThoughAFaultySpareHasSummonedOne` in [scripted_test.cc](../tests/sim/scripted_test.cc).

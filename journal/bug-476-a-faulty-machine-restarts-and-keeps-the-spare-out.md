@@ -7,6 +7,6 @@ Its resync gets nowhere, the spare is turned away, and the sound claimant goes a
 
 **Cause,** by the trace and by reading. `Primary::keep_joiner` drops such a joiner in favour of the spare only if it falls silent.
 
-**Open.** No fix was tried. To drop it too when its resync stands still might be one.
+**Fix.** A join that stands still for 250 ms is ended if another machine waits: see [bug 600](bug-600-a-sick-primary-outlasted-its-turn.md). The first script's fault ends within the new overtime, so a second makes it last.
 
-**Test.** `NorDoesAFaultyMachineThatHasRestarted` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Test.** `NorDoesAFaultyMachineThatHasRestarted` in [scripted_test.cc](../tests/sim/scripted_test.cc).

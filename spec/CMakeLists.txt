@@ -53,6 +53,8 @@ spin_test(catches_settled_with_pages_owed spare.pml breaks makes_a_twin -DSETTLE
 spin_test(three_machines pairing.pml holds -DEPOCHS=4)
 spin_test(two_faulty_machines pairing.pml holds -DFAULTY=2 -DEPOCHS=2)
 spin_test(catches_alone_at_once pairing.pml breaks nobody_releases_alone|a_sound -DALONE_AT_ONCE)
+spin_test(catches_standby_not_awaited pairing.pml breaks nobody_releases_alone|a_sound -DSTANDBY_NOT_AWAITED)
+spin_test(catches_joiner_not_awaited pairing.pml breaks nobody_releases_alone -DJOINER_NOT_AWAITED)
 spin_test(catches_starved_feed_counts pairing.pml breaks nobody_releases_alone|a_sound -DSTARVED_FEED_COUNTS)
 spin_test(catches_release_while_pairing pairing.pml breaks named_copies -DRELEASE_WHILE_PAIRING)
 spin_test(catches_joiner_releases_early pairing.pml breaks named_copies -DJOINER_RELEASES_EARLY)

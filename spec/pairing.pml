@@ -1,4 +1,4 @@
-/* Three machines, and who may release when a pair parts: rules 20 and 21. It stands for
+/* Three machines, and who may release when a pair parts: rules 20, 21 and 25. It stands for
  * primary_authority.cc, backup_authority.cc, standby.cc and spare.cc.
  *
  * This model stands alone. Here a follower takes its primary's state whole, and pair.pml checks how
@@ -80,11 +80,23 @@ byte each; /* scratch, cleared after each step */
     !is_gone(primary_of(record)) && !is_gone(partner_of(record)) && has_served))
 bool has_served; /* since the calm, under the present record */
 
-/* All that the failure detector may not say is that the deadline has passed in spite of this. */
-#ifdef DEADLINE_PASSES_ANYWAY
-#define two_sound_machines_can_pair false
+/* Rule 25. A sound machine hears the other sound one, so as a standby it keeps writing the record,
+ * and as a primary it has a joiner that gets on. A faulty one may seem to do either, or neither. */
+#ifdef STANDBY_NOT_AWAITED
+#define standby_writes false
 #else
-#define two_sound_machines_can_pair (FAULTY == 1 && a_sound_machine_has_all)
+#define standby_writes is_sound(partner_of(me.view))
+#endif
+#ifdef JOINER_NOT_AWAITED
+#define joiner_gets_on false
+#else
+#define joiner_gets_on is_sound(self)
+#endif
+/* All that the failure detector may not say is that the overtime has passed in spite of this. */
+#ifdef DEADLINE_PASSES_ANYWAY
+#define pair_may_yet_form false
+#else
+#define pair_may_yet_form (FAULTY == 1 && (standby_writes || joiner_gets_on))
 #endif
 
 #ifdef STARVED_FEED_COUNTS
@@ -229,7 +241,7 @@ end:
       evict(primary_of(me.view))
     :: leads && !me.is_swapping && shape_of(me.view) != PAIRED && may_enrol &&
        !(is_calm && is_gone(me.peer)) -> ask(0, PAIRED, me.peer)
-    :: in_shape(PAIRING) && leads && !two_sound_machines_can_pair ->
+    :: in_shape(PAIRING) && leads && !pair_may_yet_form ->
       ask(0, ALONE, NOBODY); hang_up()
 #ifndef STANDBY_NEVER_CLAIMS
     :: in_shape(PAIRING) && partner_of(me.view) == self && suspects(primary_of(me.view)) ->

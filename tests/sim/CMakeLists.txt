@@ -74,8 +74,10 @@ sim_catches(sick_standby_never_summoned "rule 20"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/sound_standby_called_sick/1.script)
 sim_catches(welcome_never_lapses "rule 20"
   --runs 100 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/winner_cannot_send_image/1.script)
-sim_catches(window_ends_before_claim "rule 20"
-  --runs 1000 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/lane_cut_in_deploy/1.script)
+sim_catches(overtime_not_awaited "rule 20"
+  --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/winner_cannot_send_image/1.script)
+sim_catches(joiner_keeps_the_link "rule 20"
+  --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/faulty_joiner_beats_spare/longer.script)
 sim_catches(released_while_pairing "(P1|P5)" --runs 1500 ${trio})
 sim_catches(joiner_forgets "rule 20: the state would be lost"
   --runs 3000 --script ${aims}/late_enrolment.script)

@@ -109,14 +109,10 @@ TEST(Scripted, APrimaryPairsWithItsStandbyIfTheSpareDies) {
   expect_to_pass("spare_dies_in_pairing");
 }
 
-TEST(Scripted, AndIfTheSpareCrawlsInItsJoin) {
-  const std::string failure = failure_of("crawling_spare_keeps_standby_out", "rule 20");
-  support::known_bug(451, [&] { EXPECT_EQ(failure, ""); });
-}
+TEST(Scripted, AndIfTheSpareCrawlsInItsJoin) { expect_to_pass("crawling_spare_keeps_standby_out"); }
 
 TEST(Scripted, TwoSoundMachinesPairThoughAFaultySpareHasSummonedOne) {
-  const std::string failure = failure_of("faulty_spare_summons", "rule 20");
-  support::known_bug(474, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("faulty_spare_summons");
 }
 
 TEST(Scripted, TheOtherDiskServesAfterAFailedReplayThoughAMemberIsSilent) {
@@ -269,8 +265,7 @@ TEST(Scripted, AJoinerThatDiesBeforeItsHelloKeepsNoSpareOut) {
 }
 
 TEST(Scripted, NorDoesAFaultyMachineThatHasRestarted) {
-  const std::string failure = failure_of("faulty_joiner_beats_spare", "rule 20");
-  support::known_bug(476, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("faulty_joiner_beats_spare");
 }
 
 TEST(Scripted, AGuestThatIsKilledTwiceCostsNoConnection) { expect_to_pass("guest_killed_twice"); }

@@ -17,9 +17,9 @@ class PairRule(FaultTest):
         chain = "chain passing { type filter hook forward priority 0; %s; }" % rules
         self.assert_succeeds(lab.run_on("switch", ["nft", f"table bridge sick_{machine} {{ {chain}; }}"]))
 
-    def outlive(self, role, sicken, **load):
+    def outlive(self, role, sicken, lab_options=None, **load):
         """The load checks each answer, and that none took over 2 s."""
-        lab = self.start_lab(spares=1)
+        lab = self.start_lab(spares=1, **lab_options or {})
         with self.load(lab, **load):
             wait_steady(lab)
             before = lab.wait_warm()
@@ -66,6 +66,17 @@ class PairRule(FaultTest):
                 self.assert_succeeds(lab.run_on("switch", shaper.split()))
 
         self.outlive("primary", sicken, rate=5000, trickle=0)
+
+    def test_the_primarys_link_is_so_slow_that_the_verdict_comes_late(self):
+        """Clients may wait for over 2 s here, by bugs 84 and 178."""
+
+        def sicken(lab, name):
+            for node, device in (("switch", port(name, LINK)), (name, LINK)):
+                shaper = f"tc qdisc replace dev {device} root tbf rate 10mbit burst 16k limit 64k"
+                self.assert_succeeds(lab.run_on(node, shaper.split()))
+
+        load = {"connections": 500, "rate": 8000, "trickle": 0, "max_stall_ms": None}
+        self.outlive("primary", sicken, {"storage": None}, **load)
 
     def test_the_service_goes_on_if_the_whole_link_network_is_dead(self):
         lab = self.start_lab(spares=1)

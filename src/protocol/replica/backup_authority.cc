@@ -116,7 +116,7 @@ void Backup::keep_session() {
   if (heartbeat_.enrolled != 0 && !enrolled()) return;
   std::string reason = why.value_or("the backup had stopped agreeing");
   if (!enrolled()) {
-    replica_.join_failed_at = replica_.clocks.now;
+    replica_.note_failed_join(epoch_);
     return step_aside(fmt::format("Could not join: {}.", reason));
   }
   if (agreeing() && defers_to_primary()) return;
@@ -164,16 +164,14 @@ bool Backup::gives_up_on_winner() {
   join_watch_.update(installer_.confirmed() == 0 ? heartbeat_.join_still_ms * 1ms : 0ms);
   const bool summons =
       summoner.advance(record, /*has_welcomed=*/!has_failed, join_watch_.still_for());
-  if (installer_.confirmed() == 0) {
-    if (summons) become(RoleName::kSpare, "Could not join: the primary's turn was over.");
-    return summons;
-  }
-  // A primary that is still heard lacks only one swap.
-  if (summons && has_failed && !installer_.installing()) {
+  // A primary that is still heard, and has a confirmation, lacks only one swap.
+  if (summons && (has_failed || installer_.confirmed() == 0) && !installer_.installing()) {
     withdraw();
     on_link_down("its turn was over");
-    summoner.dial();
+    summoner.dial(record);
   }
+  // A new spare first starts a guest, which the summons must not wait for.
+  if (installer_.confirmed() == 0) return summoner.awaits_claim();
   return doubt() && summoner.is_urgent(record);
 }
 

@@ -134,6 +134,8 @@ class Primary : public Role {
   void keep_session();
   void claim_first_epoch();
   bool joiner_keeps_spare_out() const;
+  bool join_stands_still() const;
+  void end_joiners_turn();
   void keep_joiner();
   void keep_backup();
   void repair_rollback();
@@ -145,6 +147,8 @@ class Primary : public Role {
   // It has put its partner out, and may release nothing until it has another or goes alone.
   bool is_pairing() const { return session_.record().standby.has_value(); }
   void note_spare(const HeartbeatAck& ack);
+  bool standby_writes() const { return session_.lonely_writes() < tuning::kWritesMissedByTheDead; }
+  bool pair_may_yet_form() const;
   void go_alone_if_due();
   bool lets_joiner_cut() const;
   Duration touch_interval() const;

@@ -25,7 +25,7 @@ void Primary::keep_authority() {
 
 Duration Primary::touch_interval() const {
   if (session_.record().backup) return replica_.settings.touch_interval;
-  return is_pairing() && replica_.clocks.now < session_.pairing_ends_at()
+  return is_pairing() && replica_.clocks.now < replica_.overtime_ends_at()
              ? tuning::kTouchWhilePairingEvery
              : kTouchEveryAlone;
 }
@@ -34,7 +34,8 @@ Time Primary::arbiter_allows_until() const {
   const Settings& settings = replica_.settings;
   if (founding_ || session_.trust() == ArbiterSession::Trust::kForeign) return Time::min();
   if (is_pairing())
-    return std::min(session_.vouched_at() + tuning::kPairingLeaseLasts, session_.pairing_ends_at());
+    return std::min(session_.vouched_at() + tuning::kPairingLeaseLasts,
+                    replica_.overtime_ends_at());
   Time by_arbiter = session_.vouched_at() + kArbiterLeaseLasts;
   if (!session_.record().backup) return settings.pause_when_alone ? Time::min() : by_arbiter;
   return settings.pause_without_arbiter ? by_arbiter : Time::max();
@@ -86,12 +87,20 @@ void Primary::note_spare(const HeartbeatAck& ack) {
   replica_.has_warm_spare |= ack.counts_on_spare != 0;
 }
 
-// A guest that stands still could answer nobody, and the standby's may.
+// A standby that has no use for more time stops writing the record: see standby.h. A spare that
+// has summoned this replica must first start a guest.
+bool Primary::pair_may_yet_form() const {
+  const bool was_summoned = session_.record().standby.value().attempt > 1 && replica_.has_caller();
+  return standby_writes() || was_summoned || (peer_ && !join_stands_still());
+}
+
+// Rule 25: the one way from a standby to releasing alone. A guest that stands still could answer
+// nobody, and the standby's may.
 void Primary::go_alone_if_due() {
-  if (!is_pairing() || session_.swapping() || replica_.settings.pause_when_alone ||
-      replica_.clocks.now < session_.pairing_ends_at() || triage_.guest_stands_still()) {
-    return;
-  }
+  if (!is_pairing() || session_.swapping() || replica_.settings.pause_when_alone) return;
+  const Time due_at =
+      pair_may_yet_form() ? replica_.overtime_ends_at() : session_.pairing_ends_at();
+  if (replica_.clocks.now < due_at || triage_.guest_stands_still()) return;
   Record next = session_.record();
   next.standby.reset();
   note_ =
@@ -124,14 +133,29 @@ bool Primary::joiner_keeps_spare_out() const {
          loser->member.name == peer_->member()->name;
 }
 
+// A copier that is at work may send nothing for a while.
+bool Primary::join_stands_still() const {
+  const bool awaits_image = checkpointer_ && checkpointer_->last_confirmed() == 0 &&
+                            peer_->last_ack().copier_is_loaded == 0;
+  const Duration still_for = awaits_image ? checkpointer_->join_still_ms() * 1ms : 0ms;
+  return std::max(still_for, peer_->unheard_for()) >
+         tuning::kJoinStandsStillAfter + 2 * replica_.environment.distance();
+}
+
+// There is one link, and a joiner that gets nowhere must not keep another machine from it.
+void Primary::end_joiners_turn() {
+  if (peer_->unheard_for() > tuning::kWinnerWelcomesWithin + 2 * replica_.environment.distance() &&
+      !peer_->member())
+    return peer_->lose("it never said hello");
+  const bool standby_asks =
+      standby_writes() && replica_.has_caller() && !replica_.settings.pause_when_alone;
+  const bool another_waits = joiner_keeps_spare_out() || standby_asks;
+  if (another_waits && join_stands_still() && replica_.clocks.now < replica_.overtime_ends_at())
+    peer_->lose("its join stood still, and another machine was waiting");
+}
+
 void Primary::keep_joiner() {
-  // It may have died, and would keep the warm spare out for all of the window.
-  if (is_pairing() &&
-      peer_->unheard_for() > tuning::kWinnerWelcomesWithin + 2 * replica_.environment.distance()) {
-    if (!peer_->member()) peer_->lose("it never said hello");
-    if (joiner_keeps_spare_out() && peer_->member() != session_.record().standby->member)
-      peer_->lose("it fell silent, and a warm spare was waiting");
-  }
+  if (is_pairing()) end_joiners_turn();
   std::optional<std::string> fault = peer_fault();
   backups_tenure_ = fault ? Tenure::kEnding : Tenure::kWelcome;
   if (fault) {

@@ -17,4 +17,10 @@ Record Replica::eviction(const std::string& reason, Duration waited, bool partne
   return next;
 }
 
+Time Replica::overtime_ends_at() const {
+  const Time window_ends_at = session.value().pairing_ends_at();
+  if (settings.pause_when_alone) return window_ends_at;
+  return window_ends_at + tuning::overtime_after(window_ends_at - session.value().epoch_began_at());
+}
+
 }  // namespace abreast::replica

@@ -58,8 +58,17 @@ struct Replica {
     has_warm_spare = false;
     spare_counted_at = Time::min();
   }
+  void note_failed_join(uint64_t epoch) {
+    join_failed_at = clocks.now;
+    join_failed_in_epoch = epoch;
+  }
+  // So this machine's link works, and another machine lives.
+  bool has_caller() const { return clocks.now < asked_at + tuning::kCallerCountsFor; }
   // The record in which this replica has put its partner out. Output has `waited` that long.
   Record eviction(const std::string& reason, Duration waited, bool partner_is_sick) const;
+  // Of a record that has a standby: when the primary waits no longer even for a pair that may yet
+  // form. Where nobody may go alone there is no hurry, and so no overtime.
+  Time overtime_ends_at() const;
 
   Environment& environment;
   const Settings settings;
@@ -97,6 +106,8 @@ struct Replica {
   bool has_warm_spare = false;  // when the partner was last heard
   Summoner summoner{environment, clocks, last_request_id};
   Time join_failed_at = Time::min();
+  uint64_t join_failed_in_epoch = 0;
+  Time asked_at = Time::min();                // for its testimony
   std::optional<RestartOrder> restart_order;  // the latest, which may be void
   bool leaving = false;                       // see Node::leave()
 

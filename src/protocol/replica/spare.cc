@@ -99,9 +99,7 @@ void Spare::summon_if_due() {
   if (turned_away_in_epoch_ == record_->epoch && copy_advanced_at_ == Time::min()) return;
   if (defers_to_warm_spare() || record_->standby->member.shares_host_with(replica_.self)) return;
   if (!replica_.summoner.advance(*record_, /*has_welcomed=*/false)) return;
-  replica_.environment.log(fmt::format("Cannot pair with {}, so {} is asked to take over.",
-                                       record_->primary.name, record_->standby->member.name));
-  replica_.summoner.dial();
+  replica_.summoner.dial(*record_);
   call_ = Call{.heard_at = replica_.clocks.now, .epoch = record_->epoch, .summons = true};
 }
 
@@ -206,7 +204,8 @@ void Spare::look_for_place(const Record& record, int64_t version) {
   } else if (!record.standby && replica_.clocks.now < defers_to_disk_until_) {
     set_note("Waiting to join, since another machine has the state on its disk.");
   } else if (replica_.settings.mode != Mode::kSolo && !defers_to_warm_spare() &&
-             (replica_.summoner.is_urgent(record) ||
+             ((replica_.summoner.is_urgent(record) &&
+               replica_.join_failed_in_epoch != record.epoch) ||
               replica_.clocks.now >= replica_.join_failed_at + tuning::kFailedJoinerDefersFor)) {
     dial(record.primary.address, std::nullopt);
   }
@@ -295,8 +294,12 @@ void Spare::on_link_down(const std::string& reason) {
     read_at_ = Time::min();
     return;
   }
-  if (call && !call->source && call->stage == Call::Stage::kConnected)
+  if (call && !call->source && call->stage == Call::Stage::kConnected) {
     turned_away_in_epoch_ = call->epoch;
+    // One that is turned away hears so at once. This one has held the primary's link.
+    if (now > call->heard_at + tuning::kWinnerWelcomesWithin / 2)
+      replica_.note_failed_join(call->epoch);
+  }
   if (!call || !call->source) return set_note(fmt::format("Cannot join the primary: {}.", reason));
   if (call->stage == Call::Stage::kFed) {
     replica_.environment.log(

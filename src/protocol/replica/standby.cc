@@ -11,10 +11,14 @@ namespace {
 constexpr Duration kTouchEvery = 2 * tuning::kTouchWhilePairingEvery;
 constexpr Duration kTouchAfterWindowEvery = 100ms;
 constexpr uint32_t kMostDoublings = 3;
-constexpr Duration kPrimaryGoesAloneWithin = 300ms;  // of its window's end
+constexpr Duration kPrimaryGoesAloneWithin = 100ms;  // of its overtime's end
 constexpr Duration kSummonsComesWithin = 100ms;
 constexpr Duration kSummonsIsLateAfter = 150ms;  // from the end of the primary's turn
-constexpr Duration kSummonsMayBeEarlyBy = 50ms;  // each machine times the window by itself
+// For this long on either side of the window's end, which each machine times by itself.
+constexpr Duration kGivesWayFor = 200ms;
+// A spare that wanted the primary's link would have taken it by then.
+constexpr Duration kLinkIsFreeAfter = 40ms;
+constexpr Duration kAskForLinkEvery = 50ms;
 constexpr Duration kWelcomeComesWithin = 4s;
 constexpr Duration kDialEvery = 300ms;
 constexpr Duration kGuestParksWithin = 2s;
@@ -55,17 +59,33 @@ Time Standby::advance() {
   } else if (!session_.swapping()) {
     if (const auto reason = reason_to_claim()) {
       claim(*reason);
-    } else if ((primary_pauses() || spare_has_failed()) && !replica_.leaving) {
+    } else if ((primary_pauses() || (seeks_turn() && link_is_free())) && !replica_.leaving) {
       rejoin();
     }
   }
   if (successor()) return now;
   ask_after_joiner();
-  const Duration patience = call_ == Call::kAccepted ? kSummonsComesWithin : kWelcomeComesWithin;
-  if (call_ != Call::kNone && now > called_at_ + patience && !session_.swapping()) hang_up();
-  if (call_ == Call::kDialled && awaits_last_summons()) hang_up();
-  session_.advance(now < session_.pairing_ends_at() ? kTouchEvery : kTouchAfterWindowEvery);
+  if (call_ != Call::kNone && now > called_at_ + patience() && !session_.swapping()) hang_up();
+  if (!gives_way())
+    session_.advance(now < replica_.overtime_ends_at() ? kTouchEvery : kTouchAfterWindowEvery);
   return now + replica_.settings.heartbeat;
+}
+
+// While it dials, no spare can summon it.
+Duration Standby::patience() const {
+  if (call_ == Call::kAccepted) return kSummonsComesWithin;
+  return replica_.settings.pause_when_alone ? kWelcomeComesWithin : tuning::kWinnerWelcomesWithin;
+}
+
+// It knows of no machine that it could pair with, so to wait for it would only stall the clients.
+bool Standby::gives_way() const {
+  const Time now = replica_.clocks.now;
+  const bool may_pair = would_claim() && (replica_.has_caller() ||
+                                          now < primary_answered_at_ + tuning::kCallerCountsFor);
+  return !may_pair && !replica_.settings.pause_when_alone && !session_.swapping() &&
+         session_.record().standby && session_.trust() == ArbiterSession::Trust::kSound &&
+         session_.lonely_writes() == 0 &&
+         std::chrono::abs(now - session_.pairing_ends_at()) < kGivesWayFor;
 }
 
 bool Standby::would_claim() const {
@@ -80,11 +100,11 @@ std::optional<std::string> Standby::reason_to_claim() const {
   const Record& record = session_.record();
   const uint32_t doublings =
       record.standby ? std::min(record.standby->attempt - 1, kMostDoublings) : 0;
-  if (session_.lonely_writes() >= tuning::kWritesMissedByADeadPrimary << doublings)
+  if (session_.lonely_writes() >= tuning::kWritesMissedByTheDead << doublings)
     return "the primary was silent";
   if (!would_claim()) return std::nullopt;
   if (summoned_in_epoch_ == record.epoch) return "the primary could not pair with the spare";
-  const Time overdue_at = session_.pairing_ends_at() + kPrimaryGoesAloneWithin * (1 << doublings);
+  const Time overdue_at = replica_.overtime_ends_at() + kPrimaryGoesAloneWithin * (1 << doublings);
   if (!replica_.settings.pause_when_alone && session_.vouched_at() > overdue_at &&
       !record.standby->is_sick)
     return "the primary neither paired nor went alone";
@@ -108,40 +128,44 @@ bool Standby::primary_pauses() const {
          session_.vouched_at() > session_.pairing_ends_at() && session_.lonely_writes() == 0;
 }
 
-// A spare that lived would have paired with the primary by now, or summoned this replica. There is
-// time left for one attempt.
-bool Standby::spare_has_failed() const {
+// A spare that lived would have paired with the primary by now, or summoned this replica. After a
+// claim it has had one turn already.
+bool Standby::seeks_turn() const {
   if (!would_claim() || replica_.settings.pause_when_alone) return false;
   const StandbyPlace& place = session_.record().standby.value();
-  const Duration left = session_.pairing_ends_at() - replica_.clocks.now;
-  const Duration window = place.window_ms * 1ms;
-  if (place.is_sick && (!is_on_trial_ || awaits_last_summons())) return false;
-  const Duration left_after_spare =
-      place.is_sick ? window - tuning::kLeastTurn : window / 2 - kSummonsIsLateAfter;
-  return place.attempt == 1 && session_.lonely_writes() == 0 &&
-         left < std::min(left_after_spare, tuning::kLeastPairingWindow) &&
-         left > tuning::kLeastPairingWindow / 2;
+  if (place.is_sick && !is_on_trial_) return false;
+  const Duration spares_turn =
+      place.is_sick || place.attempt > 1
+          ? tuning::kLeastTurn
+          : std::max<Duration>(place.window_ms * 1ms / 2, tuning::kLeastTurn) + kSummonsIsLateAfter;
+  return replica_.clocks.now > session_.epoch_began_at() + spares_turn;
 }
 
-// A spare that has never reached the primary summons even a sick standby, and needs its one link.
-bool Standby::awaits_last_summons() const {
-  return is_on_trial_ && !replica_.settings.pause_when_alone &&
-         replica_.clocks.now >
-             session_.pairing_ends_at() - tuning::kClaimLandsWithin - kSummonsMayBeEarlyBy;
+bool Standby::link_is_free() const {
+  return link_free_since_ && primary_answered_at_ >= *link_free_since_ + kLinkIsFreeAfter;
 }
 
 // Without storage the primary would have the only copy, so a standby that is asked to stop stays
 // while another machine joins.
 void Standby::ask_after_joiner() {
   if (!replica_.leaving) may_have_had_joiner_at_ = replica_.clocks.awake;
-  if (!replica_.leaving || replica_.settings.stores || replica_.clocks.now < next_question_) return;
-  next_question_ = replica_.clocks.now + kAskAfterJoinerEvery;
+  const bool may_leave_only_copy =
+      replica_.leaving && replica_.settings.pause_when_alone && !replica_.settings.stores;
+  if (!(seeks_turn() || may_leave_only_copy) || replica_.clocks.now < next_question_) return;
+  next_question_ =
+      replica_.clocks.now + (replica_.leaving ? kAskAfterJoinerEvery : kAskForLinkEvery);
   replica_.environment.ask_machine(++replica_.last_request_id, session_.record().primary.address);
 }
 
 void Standby::on_testimony(const Testimony& testimony) {
-  if (testimony.witness == session_.record().primary && testimony.has_joiner)
+  if (testimony.witness != session_.record().primary) return;
+  primary_answered_at_ = replica_.clocks.now;
+  if (testimony.has_joiner) {
     may_have_had_joiner_at_ = replica_.clocks.awake;
+    link_free_since_.reset();
+  } else if (!link_free_since_) {
+    link_free_since_ = primary_answered_at_;
+  }
 }
 
 // Its last write shows only that the primary lived after the one before, so that must be recent.
@@ -158,6 +182,7 @@ void Standby::rejoin() {
       replica_.clocks.now < std::max(called_at_, replica_.join_failed_at) + kDialEvery)
     return;
   call_ = Call::kDialled;
+  link_free_since_.reset();
   called_at_ = replica_.clocks.now;
   replica_.environment.dial(session_.record().primary.address);
 }

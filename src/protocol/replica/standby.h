@@ -11,8 +11,12 @@
 // clients were told. It keeps that guest until the record names it no more.
 //
 // It claims when a spare summons it (see Summoner), or the primary has stopped writing the record,
-// or has outstayed its window. It joins the primary itself near the window's end if no spare has
-// been heard of, or after the window where nobody may go alone.
+// or has outstayed its overtime. It joins the primary itself once the spare has had its turn and
+// the primary's link is free, or after the window where nobody may go alone.
+//
+// Rule 25: while the standby writes the record, the primary waits beyond its window, for as long as
+// P3 allows. That is its *overtime*. A standby that hears no other machine can pair with none, and
+// says so by not writing. So etcd, which both reach, carries the decision, and no two timers race.
 #pragma once
 
 #include "protocol/replica/role.h"
@@ -47,8 +51,10 @@ class Standby : public Role {
   std::optional<std::string> reason_to_claim() const;
   void claim(const std::string& reason);
   bool primary_pauses() const;
-  bool spare_has_failed() const;
-  bool awaits_last_summons() const;
+  bool gives_way() const;
+  bool seeks_turn() const;  // as the primary's joiner
+  bool link_is_free() const;
+  Duration patience() const;  // with its call
   void rejoin();
   bool guest_is_at_rest() const {
     return guest_.parked() && guest_.consumed() == guest_.last_fed();
@@ -71,6 +77,8 @@ class Standby : public Role {
   Time wrote_at_ = Time::min();
   Time wrote_before_at_ = Time::min();
   Time next_question_{};
+  Time primary_answered_at_ = Time::min();
+  std::optional<Time> link_free_since_;  // the primary's, by its answers
   // These two are by the awake clock.
   Time may_have_had_joiner_at_ = replica_.clocks.awake;
   std::optional<Time> parking_since_;

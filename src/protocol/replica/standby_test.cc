@@ -146,7 +146,7 @@ TEST_F(StandbyTest, APrimaryThatWasOnlyHeldUpIsPairedWithAgainThoughItsResyncIsS
   pair.run(tuning::kPairingDeadline + 200ms);
   a().image_held = false;
   wait_for_answer();
-  support::known_bug(451, [&] { EXPECT_EQ(b().status().released_alone_bytes, 0U); });
+  EXPECT_EQ(b().status().released_alone_bytes, 0U);
 }
 
 TEST_F(StandbyTest, APrimaryThatLearnsLateOfItsEvictionIsPairedWithAgain) {
@@ -156,7 +156,36 @@ TEST_F(StandbyTest, APrimaryThatLearnsLateOfItsEvictionIsPairedWithAgain) {
   pair.run(500ms);
   a().frozen = false;
   wait_for_answer();
-  support::known_bug(451, [&] { EXPECT_EQ(b().status().released_alone_bytes, 0U); });
+  EXPECT_EQ(b().status().released_alone_bytes, 0U);
+}
+
+class StandbyBehindACutLink : public StandbyTest {
+ protected:
+  // For how long the primary keeps it in the record.
+  Duration stands_by_for(bool spare_calls) {
+    start(Warmth::kWarm);
+    a().control_held = b().control_held = true;
+    const Time cut_at = pair.now();
+    EXPECT_TRUE(comes_to_stand_by("B"));
+    EXPECT_TRUE(pair.run_until(
+        [&] {
+          if (spare_calls) b().node().on_question();
+          return !record().standby;
+        },
+        3s));
+    EXPECT_EQ(record().epoch, 2U);
+    return pair.now() - cut_at;
+  }
+};
+
+TEST_F(StandbyBehindACutLink, IsAwaitedBeyondTheWindowIfASpareHasReachedIt) {
+  const Duration waited = stands_by_for(/*spare_calls=*/true);
+  EXPECT_GT(waited, 1500ms);
+  EXPECT_LT(waited, 1700ms);
+}
+
+TEST_F(StandbyBehindACutLink, ButKeepsNobodyWaitingIfItHearsNoMachine) {
+  EXPECT_LT(stands_by_for(/*spare_calls=*/false), tuning::kPairingDeadline + 50ms);
 }
 
 TEST_F(StandbyTest, APrimaryThatIsSlowForAMomentKeepsItsCopyWhileTheSpareWarms) {

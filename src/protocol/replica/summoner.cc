@@ -1,5 +1,7 @@
 #include "protocol/replica/summoner.h"
 
+#include <fmt/core.h>
+
 #include "protocol/flow/tuning.h"
 #include "protocol/replica/messages.h"
 
@@ -15,8 +17,8 @@ void Summoner::follow(const Record& record) {
   if (record.epoch == epoch_ && record.standby == place_) return;
   epoch_ = record.epoch;
   place_ = record.standby.value();
-  began_at_ = next_question_ = next_summons_ = clocks_.now;
-  standby_heard_at_ = Time::min();
+  began_at_ = next_question_ = clocks_.now;
+  standby_heard_at_ = summoned_at_ = Time::min();
   was_welcomed_ = false;
   first_question_id_ = last_request_id_ + 1;
 }
@@ -24,7 +26,7 @@ void Summoner::follow(const Record& record) {
 bool Summoner::is_urgent(const Record& record) {
   if (!record.standby) return false;
   follow(record);
-  return clocks_.now < window_ends_at();
+  return clocks_.now < window_ends_at() + tuning::overtime_after(place_.window_ms * 1ms);
 }
 
 // Only the first winner is ever cut short in a resync, and each later one gets twice as long to
@@ -59,9 +61,10 @@ bool Summoner::advance(const Record& record, bool has_welcomed, Duration join_st
   if (is_first || now >= std::max(ends_at - kAskEvery, next_question_)) {
     next_question_ = now + kAskEvery;
     last_question_id_ = ++last_request_id_;
-    link_.ask_machine(last_question_id_, place_.member.address);
+    environment_.ask_machine(last_question_id_, place_.member.address);
   }
-  return now >= std::max(ends_at, next_summons_) && now < standby_heard_at_ + kAnswerCountsFor;
+  return now >= std::max(ends_at, summoned_at_ + kSummonEvery) &&
+         now < standby_heard_at_ + kAnswerCountsFor;
 }
 
 bool Summoner::on_testimony(uint64_t id, const Testimony& testimony) {
@@ -70,12 +73,18 @@ bool Summoner::on_testimony(uint64_t id, const Testimony& testimony) {
          testimony.witness.name == place_.member.name;
 }
 
-void Summoner::dial() {
-  next_summons_ = clocks_.now + kSummonEvery;
-  link_.hang_up();
-  link_.dial(place_.member.address);
+bool Summoner::awaits_claim() const {
+  return clocks_.now < summoned_at_ + tuning::kClaimLandsWithin;
 }
 
-void Summoner::summon() { send_message(link_, {epoch_, 0, Summons{}}); }
+void Summoner::dial(const Record& record) {
+  environment_.log(fmt::format("Cannot pair with {}, so {} is asked to take over.",
+                               record.primary.name, place_.member.name));
+  summoned_at_ = clocks_.now;
+  environment_.hang_up();
+  environment_.dial(place_.member.address);
+}
+
+void Summoner::summon() { send_message(environment_, {epoch_, 0, Summons{}}); }
 
 }  // namespace abreast::replica

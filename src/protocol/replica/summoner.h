@@ -12,8 +12,8 @@ namespace abreast::replica {
 class Summoner {
  public:
   // All of these must outlive it.
-  Summoner(LinkPort& link, const Clocks& clocks, uint64_t& last_request_id)
-      : link_(link), clocks_(clocks), last_request_id_(last_request_id) {}
+  Summoner(Environment& environment, const Clocks& clocks, uint64_t& last_request_id)
+      : environment_(environment), clocks_(clocks), last_request_id_(last_request_id) {}
 
   // Call it in each round in which this machine tries to join the primary of `record`, which
   // `has_welcomed` it or not. The last is JoinWatch's. True if the standby should be summoned now.
@@ -21,10 +21,12 @@ class Summoner {
   // Says whether it is the answer of the standby's machine.
   bool on_testimony(uint64_t id, const Testimony& testimony);
   // Ends the link, and dials the standby.
-  void dial();
+  void dial(const Record& record);
+  // It has only just done so.
+  bool awaits_claim() const;
   // The link is up.
   void summon();
-  // The primary may still be within its window.
+  // The primary may still be within its window, or its overtime.
   bool is_urgent(const Record& record);
 
  private:
@@ -32,7 +34,7 @@ class Summoner {
   Time turn_ends_at(bool has_welcomed) const;
   Time window_ends_at() const { return began_at_ + place_.window_ms * 1ms; }
 
-  LinkPort& link_;
+  Environment& environment_;
   const Clocks& clocks_;
   uint64_t& last_request_id_;
   uint64_t epoch_ = 0;
@@ -44,7 +46,7 @@ class Summoner {
   uint64_t first_question_id_ = 0;
   uint64_t last_question_id_ = 0;
   Time standby_heard_at_ = Time::min();
-  Time next_summons_{};
+  Time summoned_at_ = Time::min();
 };
 
 }  // namespace abreast::replica
