@@ -7,4 +7,6 @@ It stays silent and keeps its copy, and asks to be restarted once the service is
 
 **Cause,** by the trace and by reading. The joiner knows only the record from before the restoration. It hears of the restored one that doesn't name it before it reads the one that does, and `ArbiterSession::is_rival` takes any later record that leaves it out for a rival's.
 
-**Test.** `AJoinerThatMissedARestorationKnowsItsOwnPair` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Fix.** To a joiner, no record of its own primary and epoch is a rival's, however often it has been restored. A revival begins an epoch, so it still is one.
+
+**Test.** `AJoinerThatMissedARestorationKnowsItsOwnPair` in [scripted_test.cc](../tests/sim/scripted_test.cc).

@@ -8,4 +8,7 @@ Found by: the simulator, in 1 of about 60,000 fresh seeds.
 
 An old primary that wakes from a pause yields in the same way, if its successor has saved a checkpoint and then lost power.
 
-**Test.** `ABackupKeepsItsGuestUntilThePartnersDiskHasBeenLoaded` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Fix.** The replica yields only in its testimony, where it passes for a spare. It keeps its guest until etcd shows a later epoch, which the partner claims only once its disk is loaded and its log replayed.
+If that disk fails to load, the replica still has its state, and if the proof comes after all, it serves. Both would swap the same record, so only one can win.
+
+**Test.** `ABackupKeepsItsGuestUntilThePartnersDiskHasBeenLoaded` in [scripted_test.cc](../tests/sim/scripted_test.cc).

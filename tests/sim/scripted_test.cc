@@ -151,13 +151,11 @@ TEST(Scripted, AnOldPrimaryRejoinsAfterARollbackInItsSwitchover) {
 }
 
 TEST(Scripted, AJoinerThatMissedARestorationKnowsItsOwnPair) {
-  const std::string failure = failure_of("joiner_misses_restoration", "note");
-  support::known_bug(318, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("joiner_misses_restoration");
 }
 
 TEST(Scripted, ABackupKeepsItsGuestUntilThePartnersDiskHasBeenLoaded) {
-  const std::string failure = failure_of("yields_to_disk", "P6");
-  support::known_bug(323, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("yields_to_disk");
 }
 
 TEST(Scripted, ATakeoverPairsWithASpareThatBecameWarmAfterThePrimaryDied) {

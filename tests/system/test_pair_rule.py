@@ -78,6 +78,16 @@ class PairRule(FaultTest):
         load = {"connections": 500, "rate": 8000, "trickle": 0, "max_stall_ms": None}
         self.outlive("primary", sicken, {"storage": None}, **load)
 
+    def test_a_spare_that_cannot_reach_etcd_is_not_called_warm(self):
+        lab = self.start_lab(spares=1, storage=None)
+        before = lab.wait_warm()
+        (spare,) = set(before["machines"]) - {before["primary"], before["backup"]}
+        chain = "chain out { type filter hook output priority 0; tcp dport 2379 drop; }"
+        self.assert_succeeds(lab.run_on(spare, ["nft", f"table ip no_etcd {{ {chain}; }}"]))
+        lab.wait_for("a spare that doesn't count", lambda now: now["protected"] and now["spare"] is None)
+        self.assert_succeeds(lab.run_on(spare, "nft delete table ip no_etcd".split()))
+        lab.wait_warm()
+
     def test_the_service_goes_on_if_the_whole_link_network_is_dead(self):
         lab = self.start_lab(spares=1)
         with self.load(lab):

@@ -125,7 +125,7 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
       // It is starting, ending or stalled.
     }
     sight.replica = {replica_->service(), role_named(status["role"]), status["epoch"],
-                     status["wants_backup"]};
+                     status["wants_backup"], status["standby"].is_string()};
   }
   replica_is_member_ = sight.replica && sight.replica->role == Role::kMember;
   std::lock_guard lock(mutex_);

@@ -16,6 +16,7 @@ constexpr Duration kPauseWhenPlaced = 100ms;
 constexpr Duration kPauseInPool = 200ms;
 constexpr Duration kLongestStep = 2 * kPauseInPool;
 
+constexpr Duration kWarmSpareClaimsWithin = 2 * kPauseInPool;
 constexpr int kTimeoutsOfPatience = 2;
 // A spare that has failed at a place leaves it to any other, for longer each time.
 constexpr Duration kFirstDeference = 1s;
@@ -201,8 +202,10 @@ bool FleetAgent::has_waited_for(const std::string& service, const Sight& sight) 
     return *place.unclaimed_for >= settings_.grace + deference;
   }
   // It still has its image, and needs only the differences. But if it keeps being dropped, it may
-  // be the machine that is at fault.
+  // be the machine that is at fault. And it must compare every page, which a warm spare need not.
   if (runs(sight, service)) {
+    const bool may_await_warm = sight.replica->has_standby || sight.replica->epoch < place.epoch;
+    if (may_await_warm && place.open_for < kWarmSpareClaimsWithin) return false;
     return !dropped_often_ || place.open_for >= settings_.grace + kFirstDeference;
   }
   return sight.warm.contains(service) || place.open_for >= settings_.grace;

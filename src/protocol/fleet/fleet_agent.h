@@ -30,6 +30,7 @@ struct Report {
   Role role = Role::kSilent;
   uint64_t epoch = 0;
   bool wants_backup = false;
+  bool has_standby = false;  // so its primary holds all output, for a warm spare
 };
 
 struct Sight {

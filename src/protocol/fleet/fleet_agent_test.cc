@@ -130,6 +130,13 @@ TEST_F(FleetAgentTest, DroppedBackupGoesFirstUnlessItKeepsBeingDropped) {
   }
 }
 
+TEST_F(FleetAgentTest, OrUnlessThePrimaryWaitsForAWarmSpare) {
+  become(Role::kMember);
+  run(1s);
+  sight.replica = {"pay", Role::kSpare, ++offered_epoch, false, /*has_standby=*/true};
+  EXPECT_THAT(run_until_order({"pay", offered_epoch}), about(400ms));
+}
+
 TEST_F(FleetAgentTest, DroppedBackupWhosePlaceIsFilledReturnsToThePool) {
   offered_epoch = 0;
   become(Role::kMember);

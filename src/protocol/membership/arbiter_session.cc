@@ -272,9 +272,12 @@ bool ArbiterSession::is_held_back() const {
 
 bool ArbiterSession::is_rival(const Record& other) const {
   if (other.names(self_) || record_.is_later_than(other)) return false;
-  // A joiner's primary may have changed the list of disks, or gone alone, since its welcome.
-  if (is_same_restoration(other, record_) && other.epoch == record_.epoch &&
-      other.primary == record_.primary && (is_joining() || other.standby == record_.standby))
+  // A joiner's primary may have changed the list of disks, gone alone, or restored the record,
+  // since its welcome.
+  if (other.lineage == record_.lineage && other.epoch == record_.epoch &&
+      other.primary == record_.primary &&
+      (is_joining() ||
+       (other.restoration == record_.restoration && other.standby == record_.standby)))
     return false;
   const bool shares_epoch = other.lineage == record_.lineage && other.primary != record_.primary;
   return other.is_later_than(record_) || shares_epoch;

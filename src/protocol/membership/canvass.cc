@@ -69,9 +69,11 @@ void Canvass::advance() {
   if (!session_) {
     rounds_.clear();
     doubted_since_.reset();
+    yielded_under_.reset();
     return note_in_touch(now);  // a spare has nothing that could be stale
   }
   note_in_touch(session_->vouched_at());
+  if (yields_to_disk()) yielded_under_ = session_->record();
   inspect_members();
   while (!rounds_.empty() && rounds_.front().asked_at + kForgetAfter < now) rounds_.pop_front();
   const bool is_held_back = session_->is_held_back();
@@ -308,10 +310,18 @@ bool Canvass::lacks_proof() const {
 }
 
 // The members have had a whole round in which to vouch.
-bool Canvass::must_yield_to_disk() const {
+bool Canvass::yields_to_disk() const {
   return std::ranges::count(rounds_, PartnersMachine::kHasLaterDisk, &Round::partners_machine) >
              1 &&
          lacks_proof() && !session_->rival() && !another_has_served();
+}
+
+// A machine claims the service only once it has loaded its disk, and replayed its log.
+bool Canvass::disk_has_taken_over() const {
+  if (!session_ || yielded_under_ != session_->record()) return false;
+  const std::optional<Record> found = session_->found();
+  return found && found->lineage == yielded_under_->lineage &&
+         found->restoration == yielded_under_->restoration && found->epoch > yielded_under_->epoch;
 }
 
 bool Canvass::notice_is_due() const {

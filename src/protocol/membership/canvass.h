@@ -53,7 +53,10 @@ class Canvass {
   bool lacks_proof() const;
   // And the partner's machine is back with a disk that counts, and is later than this replica's.
   // Clients may have seen the difference, so the service must come back from the disks.
-  bool must_yield_to_disk() const;
+  bool yields_to_disk() const;
+  // It has done so, and the arbiter shows that the service has gone on. Only then may its guest
+  // end.
+  bool disk_has_taken_over() const;
 
   // A replica whose record is lost says so at the arbiter, where others will look for it.
   bool notice_is_due() const;
@@ -116,6 +119,7 @@ class Canvass {
   std::optional<ArbiterSession>& session_;
   std::vector<std::string> acquaintances_;  // the latest last
   std::optional<Record> latest_seen_;
+  std::optional<Record> yielded_under_;
   size_t addresses_ = 1;  // at which members can be asked
   size_t members_ = 1;    // by the arbiter's own list
   std::deque<Round> rounds_;

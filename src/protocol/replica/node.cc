@@ -65,7 +65,7 @@ Time Node::advance_role() {
   replica_.disk.advance();
   replica_.crash_trial.on_saved(replica_.disk.saved().position.batch);
   if (replica_.session) replica_.session->note_saved(replica_.disk.saved().position);
-  if (replica_.canvass.must_yield_to_disk()) {
+  if (replica_.canvass.disk_has_taken_over()) {
     role_->yield_to_disk();
     change_role();
   }
@@ -347,6 +347,13 @@ Testimony Node::testify() const {
     own.latest_seen = replica_.canvass.latest_seen();
     own.is_undecided = replica_.settings.stores;  // only a spare looks at its disk
     role_->testify(own);
+    return own;
+  }
+  // As a spare would, since no disk is loaded while a replica of the record lives.
+  if (replica_.canvass.yields_to_disk()) {
+    own.latest_seen = replica_.session->record();
+    if (own.latest_seen->disk_of(replica_.settings.name) != nullptr)
+      own.stored = replica_.session->saved();
     return own;
   }
   own.record = replica_.session->record();

@@ -205,7 +205,7 @@ class Role {
   void end_for_restart() { become(RoleName::kSpare, "An operator restarts the server."); }
   void yield_to_disk() {
     become(RoleName::kSpare,
-           "The partner's disk has a later state, so the service returns from that.");
+           "The service has returned from the partner's disk, which had a later state.");
   }
 
  protected:

@@ -13,6 +13,7 @@ constexpr Duration kReadEvery = 100ms;
 constexpr Duration kWarmSpareReadsEvery = 40ms;
 constexpr Duration kReadWhilePairingEvery = 15ms;
 constexpr Duration kCopyReadsEvery = 1s;  // its agent watches for places
+constexpr Duration kArbiterIsLostAfter = 3 * kCopyReadsEvery;
 // Living replicas keep writing their record.
 constexpr int kTouchesMissedByTheDead = 3;
 constexpr Duration kLeastSilenceOfTheDead = 2s;
@@ -60,10 +61,26 @@ Time Spare::advance() {
   const Duration read_every = this->read_every();
   summon_if_due();
   if (now >= read_at_ + read_every) read_record();
+  if (is_fed_without_arbiter() && now >= next_question_) {
+    next_question_ = now + kAskForFeedEvery;
+    replica_.environment.ask_machine(++replica_.last_request_id, call_->source->address);
+  }
   recover();
   if (replica_.health.triage.is_fit_to_join()) return read_at_ + read_every;
   // It goes on measuring, and a pause shows only in a round that comes late.
   return std::min(replica_.health.gateway_probe.probe(), now + kDefaultHeartbeat);
+}
+
+bool Spare::is_fed_without_arbiter() const {
+  return is_being_fed() && replica_.clocks.awake > arbiter_heard_at_ + kArbiterIsLostAfter;
+}
+
+// A spare learns of a place only from the arbiter. If its source hears that and it doesn't, the
+// pair must not count on it. Its copy stays, and the arbiter's next answer has it fed again.
+void Spare::on_testimony(const Testimony& testimony) {
+  recovery_.on_testimony(testimony);
+  if (is_fed_without_arbiter() && testimony.witness == call_->source && testimony.is_protected)
+    on_link_down("this machine can't reach etcd, and so could not join");
 }
 
 void Spare::recover() {
@@ -122,6 +139,7 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
                                                   replica_.session->record().epoch));
   }
   if (reply.outcome == ArbiterReply::Outcome::kUnknown) return set_note("The arbiter is silent.");
+  arbiter_heard_at_ = replica_.clocks.awake;
   const std::optional<Record> last = std::exchange(record_, decode_record(reply.text.value_or("")));
   const std::optional<Record>& seen = replica_.canvass.latest_seen();
   if (!record_ && seen && !seen->disks.empty()) {

@@ -28,7 +28,7 @@ class Spare : public Role {
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   bool is_being_fed() const override { return call_ && call_->source; }
   void on_arbiter_reply(const ArbiterReply& reply) override;
-  void on_testimony(const Testimony& testimony) override { recovery_.on_testimony(testimony); }
+  void on_testimony(const Testimony& testimony) override;
   void testify(Testimony& own) const override { recovery_.testify(own); }
   bool may_end() const override { return true; }
   void describe(Status& status) const override;
@@ -48,6 +48,7 @@ class Spare : public Role {
   Duration read_every();
   void summon_if_due();
   void read_record();
+  bool is_fed_without_arbiter() const;
   void forget_void_permit(const Record& record, const ArbiterReply& reply);
   void look_for_place(const Record& record, int64_t version);
   void look_for_feed(const Record& record);
@@ -75,6 +76,8 @@ class Spare : public Role {
   std::optional<std::string> unlike_pair_;
   uint64_t first_request_id_;
   Time read_at_ = Time::min();
+  Time arbiter_heard_at_ = replica_.clocks.awake;
+  Time next_question_{};
   std::optional<uint64_t> permit_;
   uint64_t first_read_with_permit_ = 0;  // an earlier one may be older than the permit's record
   std::optional<Call> call_;
