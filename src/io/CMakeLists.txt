@@ -20,6 +20,8 @@ abreast_library(net
     link/tls_cipher.cc
     link/tls_context.cc
     link/tls_stream.cc
+    packet/datagram_receiver.cc
+    packet/frame.cc
     packet/frame_receiver.cc
     packet/frame_sender.cc
     packet/interface.cc

@@ -4,12 +4,12 @@
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <net/if_arp.h>
+#include <netinet/in.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <atomic>
 #include <bit>
-#include <cstring>
 
 #include "base/error.h"
 #include "base/prefetch.h"
@@ -36,31 +36,31 @@ constexpr unsigned kBlockBytes = 512 << 10;
 // A frame that is too long for its slot is also put whole on the socket's ordinary queue.
 constexpr int kLongFrameQueueBytes = 32 << 20;
 constexpr size_t kMaxFrameBytes = ETH_HLEN + 65536;
-constexpr uint16_t kVlanBits = 0x0fff;
+constexpr uint32_t kTypeAt = 2 * ETH_ALEN;
+constexpr uint32_t kProtocolAt = ETH_HLEN + 9;
 
-// Says whether that left no tag.
-bool remove_priority_tags(MutableBytes& frame) {
-  constexpr size_t kTypeAt = 2 * ETH_ALEN;
-  constexpr size_t kTagBytes = 4;
-  for (; frame.size() >= ETH_HLEN + kTagBytes; frame = frame.subspan(kTagBytes)) {
-    const uint16_t type = wire::load16(&frame[kTypeAt]);
-    if (type != ETH_P_8021Q && type != ETH_P_8021AD) break;
-    if ((wire::load16(&frame[ETH_HLEN]) & kVlanBits) != 0) return false;
-    std::memmove(&frame[kTagBytes], frame.data(), kTypeAt);
-  }
-  return true;
+// These two must agree.
+bool is_udp(Bytes frame) {
+  return frame.size() > kProtocolAt && frame[kProtocolAt] == IPPROTO_UDP &&
+         wire::load16(&frame[kTypeAt]) == ETH_P_IP;
+}
+
+std::vector<sock_filter> only_udp() {
+  return {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kProtocolAt),
+          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_UDP, 0, 2),
+          BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kTypeAt),
+          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_IP, 1, 0), BPF_STMT(BPF_RET | BPF_K, 0)};
 }
 
 // Passes frames to any of `macs`, and broadcast ARP that is a reply, asks after `address`, or is
 // gratuitous and no other service's routine. A broadcast with more tags than one may be such ARP
-// too. Jumps count the instructions to skip.
-void attach_filter(int fd, std::initializer_list<wire::MacAddress> macs,
-                   wire::Ipv4Address address) {
+// too. `instructions` come first. Jumps count the instructions to skip.
+void attach_filter(int fd, std::initializer_list<wire::MacAddress> macs, wire::Ipv4Address address,
+                   std::vector<sock_filter> instructions) {
   constexpr uint32_t kArpOperationAt = ETH_HLEN + 6;
   constexpr uint32_t kArpSenderAt = ETH_HLEN + 14;
   constexpr uint32_t kArpTargetAt = ETH_HLEN + 24;
   constexpr uint32_t kArpEnd = ETH_HLEN + wire::kArpBytes;
-  std::vector<sock_filter> instructions;
   for (const wire::MacAddress& mac : macs) {
     const sock_filter passes_mac[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
@@ -113,10 +113,7 @@ void create_ring(int fd, unsigned slots) {
   or_throw(set_option(fd, SOL_PACKET, PACKET_VERSION, int{TPACKET_V2}), action);
   or_throw(set_option(fd, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1), action);
   or_throw(set_option(fd, SOL_PACKET, PACKET_COPY_THRESH, 1), action);
-  // Without CAP_NET_ADMIN the queue is as long as the machine's settings let it be.
-  if (set_option(fd, SOL_SOCKET, SO_RCVBUFFORCE, kLongFrameQueueBytes) < 0) {
-    set_option(fd, SOL_SOCKET, SO_RCVBUF, kLongFrameQueueBytes);
-  }
+  lengthen_receive_queue(fd, kLongFrameQueueBytes);
   tpacket_req shape{.tp_block_size = kBlockBytes,
                     .tp_block_nr = slots * kSlotBytes / kBlockBytes,
                     .tp_frame_size = kSlotBytes,
@@ -135,7 +132,7 @@ FrameReceiver::FrameReceiver(const Interface& interface, const wire::MacAddress&
       socket_(open_packet_socket()),
       slots_(std::clamp(std::bit_ceil(connections), kLeastSlots, kMostSlots)),
       long_frame_(kMaxFrameBytes) {
-  attach_filter(fd(), {mac}, address_);
+  filter({mac});
   create_ring(fd(), slots_);
   attach(interface);
   void* ring = mmap(nullptr, slots_ * kSlotBytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd(), 0);
@@ -150,13 +147,20 @@ void FrameReceiver::attach(const Interface& interface) const {
   add_mac(fd(), interface, mac_);
   if (shared_mac_) add_mac(fd(), interface, *shared_mac_);
   bind_packet_socket(socket_, interface, ETH_P_ALL);
+  // Linux gives a frame first to the socket that was bound last.
+  bind_packet_socket(datagrams_.socket(), interface, ETH_P_ALL);
 }
 
 void FrameReceiver::hear_shared_mac(bool hears) {
   if (!shared_mac_ || std::exchange(hears_shared_mac_, hears) == hears) return;
-  if (!hears) return attach_filter(fd(), {mac_}, address_);
-  attach_filter(fd(), {mac_, *shared_mac_, wire::with_prefix(wire::kAckMacPrefix, *shared_mac_)},
-                address_);
+  if (!hears) return filter({mac_});
+  filter({mac_, *shared_mac_, wire::with_prefix(wire::kAckMacPrefix, *shared_mac_)});
+}
+
+void FrameReceiver::filter(std::initializer_list<wire::MacAddress> macs) {
+  attach_filter(fd(), macs, address_, {});
+  attach_filter(datagrams_.socket().get(), macs, address_, only_udp());
+  may_have_datagrams_ = true;  // which the ring has just turned away
 }
 
 tpacket2_hdr* FrameReceiver::slot(size_t index) const {
@@ -178,6 +182,7 @@ void FrameReceiver::prefetch() {
 }
 
 std::optional<Frame> FrameReceiver::receive() {
+  if (datagrams_.has_rest()) return datagrams_.receive(arrived_at_);
   while (true) {
     if (lent_ != nullptr) {
       std::atomic_ref(lent_->tp_status).store(TP_STATUS_KERNEL, std::memory_order_release);
@@ -187,24 +192,26 @@ std::optional<Frame> FrameReceiver::receive() {
     uint32_t status = std::atomic_ref(header->tp_status).load(std::memory_order_acquire);
     if ((status & TP_STATUS_USER) == 0) {
       fetched_to_ = next_slot_;  // the kernel has yet to write those
-      return std::nullopt;
+      if (!may_have_datagrams_) return std::nullopt;
+      const std::optional<Frame> datagram = datagrams_.receive(arrived_at_);
+      may_have_datagrams_ = datagram.has_value();
+      return datagram;
     }
     lent_ = header;
     ++next_slot_;
     prefetch();
 
-    if (std::optional<MutableBytes> bytes = whole_frame(*header)) {
-      // The kernel has taken the outer tag out.
-      const bool in_vlan =
-          ((status & TP_STATUS_VLAN_VALID) != 0 && (header->tp_vlan_tci & kVlanBits) != 0) ||
-          !remove_priority_tags(*bytes);
-      return Frame{
-          .bytes = *bytes,
-          .checksum_trusted = (status & (TP_STATUS_CSUMNOTREADY | TP_STATUS_CSUM_VALID)) != 0,
-          .arrived_at = std::chrono::seconds(header->tp_sec) + Duration(header->tp_nsec),
-          .vlan_tagged = in_vlan};
+    arrived_at_ = std::chrono::seconds(header->tp_sec) + Duration(header->tp_nsec);
+    const std::optional<MutableBytes> bytes = whole_frame(*header);
+    may_have_datagrams_ |= (status & TP_STATUS_LOSING) != 0;
+    if (bytes && !is_udp(*bytes))
+      return make_frame(*bytes, status, header->tp_vlan_tci, arrived_at_);
+    may_have_datagrams_ = true;
+    if (!bytes) {
+      ++drops_;
+    } else if (auto datagram = datagrams_.receive(arrived_at_)) {  // The ring only says when.
+      return datagram;
     }
-    ++drops_;
   }
 }
 

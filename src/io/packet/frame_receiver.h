@@ -6,24 +6,12 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "config/config.h"
+#include "io/packet/datagram_receiver.h"
 #include "io/packet/interface.h"
 
 struct tpacket2_hdr;
 
 namespace abreast::io {
-
-struct Frame {
-  // From the Ethernet header on, and valid until the next receive(). Offloads make frames of 64
-  // KiB.
-  Bytes bytes;
-  // The TCP checksum is not to be checked: the device has done so, or it was never filled in
-  // because the frame never left this machine.
-  bool checksum_trusted = false;
-  Duration arrived_at{};  // since 1970, by the wall clock
-  // It belongs to some VLAN, and so not to this interface. A tag for VLAN 0 only gives a priority:
-  // as in Linux, any number of those count for nothing, and `bytes` has none of them.
-  bool vlan_tagged = false;
-};
 
 class FrameReceiver {
  public:
@@ -47,6 +35,7 @@ class FrameReceiver {
 
  private:
   tpacket2_hdr* slot(size_t index) const;
+  void filter(std::initializer_list<wire::MacAddress> macs);
   void prefetch();
   std::optional<MutableBytes> whole_frame(tpacket2_hdr& header);
 
@@ -55,7 +44,10 @@ class FrameReceiver {
   const wire::Ipv4Address address_;
   bool hears_shared_mac_ = false;
   Descriptor socket_;
-  const size_t slots_;  // a power of two
+  DatagramReceiver datagrams_;
+  bool may_have_datagrams_ = false;
+  Duration arrived_at_{};  // of the last frame in the ring
+  const size_t slots_;     // a power of two
   uint8_t* ring_ = nullptr;
   size_t next_slot_ = 0;
   size_t fetched_to_ = 0;

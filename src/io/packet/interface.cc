@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "io/socket/sockets.h"
 
 namespace abreast::io {
 namespace {
@@ -78,6 +79,11 @@ Descriptor open_packet_socket() {
     throw Error("Cannot open a packet socket without being root or having CAP_NET_RAW.");
   }
   return Descriptor(or_throw(fd, "open a packet socket"));
+}
+
+void lengthen_receive_queue(int fd, int bytes) {
+  if (set_option(fd, SOL_SOCKET, SO_RCVBUFFORCE, bytes) < 0)
+    set_option(fd, SOL_SOCKET, SO_RCVBUF, bytes);
 }
 
 void bind_packet_socket(const Descriptor& socket, const Interface& interface, uint16_t ether_type) {

@@ -25,6 +25,8 @@ std::vector<wire::Subnet> machines_subnets();
 
 // A non-blocking socket that receives nothing until it is bound with an `ether_type` other than 0.
 Descriptor open_packet_socket();
+// Without CAP_NET_ADMIN the queue is as long as the machine's settings let it be.
+void lengthen_receive_queue(int fd, int bytes);
 void bind_packet_socket(const Descriptor& socket, const Interface& interface, uint16_t ether_type);
 // The index of its interface, or -1 once that has been deleted.
 int bound_index(const Descriptor& socket);
