@@ -161,6 +161,18 @@ class WithAVolume(FolderTest):
         self.assertEqual(result.returncode, 1)
         self.assertIn("guest.files_mib", result.stderr)
 
+    def test_one_that_a_sandbox_hides_from_the_replica_does_not_start_empty(self):  # bug 673
+        self.deploy("cards", "4111")
+        lab = self.start_lab(unstarted=True, storage=None, set=[self.volume])
+        self.assertIn("will start from this machine's disk", lab.output_of("a", "create", "--discard-state", "--yes"))
+        hide = f'mount -t tmpfs none {self.data}; exec "$@"'
+        state = self.enterContext(tempfile.TemporaryDirectory())
+        replica = ["env", f"STATE_DIRECTORY={state}", built("abreast"), "run", lab.layout.file("a.toml")]
+        command = ["timeout", "-sKILL", "20", "unshare", "--mount", "sh", "-ec", hide, "sh", *replica]
+        result = subprocess.run(lab.layout.inside("a", command), capture_output=True, text=True)
+        self.assertIn(f"saw files in the volume {self.data}, but this process sees none", result.stderr)
+        self.assertEqual(result.returncode, 1)
+
 
 class Commands(FolderTest):
     cores = 1

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
+#include "daemon/loop/settings.h"
 #include "io/etcd/etcd.h"
 #include "protocol/fleet/overview.h"
 
@@ -165,9 +166,12 @@ void create_record(const config::Config& config, bool discard_state,
   const config::Path permit = permit_path(config).concat(".new");
   std::error_code ignored;
   std::filesystem::create_directories(permit.parent_path(), ignored);
-  if (!(std::ofstream(permit) << record.lineage << ' ' << config.service.name << std::endl)) {
-    throw Error(fmt::format("Cannot write {}.", permit.string()));
+  std::ofstream file(permit);
+  file << record.lineage << ' ' << config.service.name;
+  for (const launch::Volume& volume : volumes_of(config)) {
+    if (launch::has_names(volume)) file << ' ' << volume.path;
   }
+  if (!(file << std::endl)) throw Error(fmt::format("Cannot write {}.", permit.string()));
   replace_record(config, old, record);
   // Only now, so that whoever sees the permit, and then another record, knows it to be void.
   or_throw(rename(permit.c_str(), permit_path(config).c_str()), "rename " + permit.string());
@@ -175,9 +179,21 @@ void create_record(const config::Config& config, bool discard_state,
 
 std::optional<Permit> read_permit(const config::Config& config) {
   Permit permit;
-  if (!(std::ifstream(permit_path(config)) >> permit.lineage >> permit.service))
-    return std::nullopt;
+  std::ifstream file(permit_path(config));
+  if (!(file >> permit.lineage >> permit.service)) return std::nullopt;
+  for (config::Path path; file >> path;) permit.filled_volumes.push_back(path);
   return permit;
+}
+
+void refuse_hidden_volumes(const config::Config& config, const Permit& permit) {
+  for (const launch::Volume& volume : volumes_of(config)) {
+    if (std::ranges::count(permit.filled_volumes, volume.path) == 0 || launch::has_names(volume))
+      continue;
+    throw Error(fmt::format(
+        "`abreast create` saw files in the volume {}, but this process sees none. Its unit hides "
+        "home folders and /tmp: move the volume out of those, and run `abreast create` again.",
+        volume.path.string()));
+  }
 }
 
 void forget_permit(const config::Config& config) {

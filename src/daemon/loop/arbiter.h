@@ -53,10 +53,13 @@ void create_record(const config::Config& config, bool discard_state,
 struct Permit {
   uint64_t lineage = 0;
   std::string service;
+  std::vector<config::Path> filled_volumes{};  // those in which the operator's command saw files
 
   bool operator==(const Permit&) const = default;
 };
 std::optional<Permit> read_permit(const config::Config& config);
+// Throws Error if one of those would start empty all the same, since a sandbox hides its folder.
+void refuse_hidden_volumes(const config::Config& config, const Permit& permit);
 void forget_permit(const config::Config& config);
 
 }  // namespace abreast::daemon

@@ -186,6 +186,12 @@ std::optional<uint64_t> RealEnvironment::permit() {
   return permit->lineage;
 }
 
+bool RealEnvironment::may_start_empty(uint64_t lineage) {
+  if (permit() != lineage) return false;
+  refuse_hidden_volumes(config_, read_permit(config_).value_or(Permit{}));
+  return true;
+}
+
 void RealEnvironment::started_empty() { forget_permit(config_); }
 
 void RealEnvironment::keep_record(const std::string& text) {

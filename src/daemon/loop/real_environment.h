@@ -163,7 +163,7 @@ class RealEnvironment final : public replica::Environment {
   void thaw_shadow() override { guests_.thaw(); }
 
   void ask_arbiter(const replica::ArbiterRequest& request) override;
-  bool may_start_empty(uint64_t lineage) override { return permit() == lineage; }
+  bool may_start_empty(uint64_t lineage) override;
   std::optional<uint64_t> permit() override;
   void started_empty() override;
   void keep_record(const std::string& text) override;

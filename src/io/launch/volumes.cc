@@ -241,6 +241,11 @@ void refuse_if_in_volume(const std::string& program, const VolumeLayout& layout)
   }
 }
 
+bool has_names(const Volume& volume) {
+  std::error_code ignored;
+  return fs::directory_iterator(volume.disk, ignored) != fs::directory_iterator();
+}
+
 VolumeSurvey survey(const Volume& volume) {
   constexpr int64_t kPage = guest::kPageBytes;
   VolumeSurvey found;

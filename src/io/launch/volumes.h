@@ -33,6 +33,9 @@ VolumeLayout lay_out(const std::vector<Volume>& volumes, const std::filesystem::
 // Throws Error if `program` is in one. It is loaded from the disk, before there are any volumes.
 void refuse_if_in_volume(const std::string& program, const VolumeLayout& layout);
 
+// Whether this process sees anything in the disk's folder.
+bool has_names(const Volume& volume);
+
 // What a volume would start from.
 struct VolumeSurvey {
   uint64_t names = 0;
