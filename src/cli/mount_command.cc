@@ -4,9 +4,11 @@
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
+#include <list>
 #include <thread>
 
 #include "cli/command.h"
+#include "daemon/loop/stray_signals.h"
 #include "daemon/mount/mount_loop.h"
 #include "io/log/process_log.h"
 
@@ -47,7 +49,9 @@ void refuse_shared_paths(const std::vector<config::Config>& services) {
 }
 
 void mount(const Target& target) {
+  daemon::StraySignals::block();
   io::start_process_log("mount");
+  const daemon::StraySignals stray_signals;
   std::signal(SIGPIPE, SIG_IGN);
   or_throw(prctl(PR_SET_DUMPABLE, 0), "forbid core dumps");  // files pass through its memory
   umask(S_IWGRP | S_IWOTH);                                  // for the folders above a volume

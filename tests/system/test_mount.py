@@ -266,6 +266,17 @@ class Locks(VolumeTest):
             self.assertEqual(self.server(f"lock('batch', by={by})"), "EAGAIN")
         self.assertEqual(spares("os.write(files['batch'], b'still mine')"), 10)
 
+    def test_a_primary_that_has_gone_deaf_frees_no_other_machines_lock(self):  # bug 675
+        # The backup goes on taking its input for longer than a mount may be silent.
+        lab = self.start(set=["timing.peer_timeout_ms=600"])
+        (holder,) = self.lockers("b")
+        self.assertEqual(holder("lock('ledger')"), "ok")
+        before = lab.wait_protected()
+        lab.fault("cut inbound")
+        lab.wait_new_epoch(before)
+        self.assertEqual(self.server("lock('ledger')"), "EAGAIN")
+        self.assertEqual(holder("os.write(files['ledger'], b'still mine')"), 10)
+
     def test_a_stuck_mount_holds_nothing_up_and_its_handles_then_give_eio(self):
         self.put_on_disk("large", "x" * (16 << 20))
         lab = self.start()
@@ -350,6 +361,27 @@ class Outages(VolumeTest):
         self.assertEqual(lab.run_on("b", ["umount", str(self.volume)]).returncode, 0)
         self.assertIn(f"The volume {self.volume} is not mounted", lab.output_of("b", "status"))
 
+    def test_and_of_one_whose_mount_has_ended_which_no_stray_signal_does(self):  # bug 679
+        self.put_on_disk("rates", "1.0")
+        lab = self.start(storage=None)
+        mount = self.mount_process("b")
+        for number in (signal.SIGHUP, signal.SIGUSR1):
+            os.kill(mount, number)
+        self.assertEqual(self.shell("b", "cat rates"), "1.0")
+        os.kill(mount, signal.SIGTERM)
+        lab.wait_for("the advice", lambda _: "its mount has ended" in str(lab.report("b", "status")["advice"]))
+
+    def test_a_disk_that_is_mounted_late_does_not_hide_the_volume(self):  # bug 674
+        lab = self.start(storage=None)
+        self.shell("a", "echo new >rates")
+        disk = self.make_folder()
+        (disk / "rates").write_text("stale")
+        for count, (source, place) in enumerate(((disk.parent, self.volume.parent), (disk, self.volume)), 2):
+            self.assertEqual(lab.run_on("b", ["mount", "-c", "--bind", str(source), str(place)]).stderr, "")
+            lab.wait_for("another mount", lambda _: lab.log("b").count("is mounted.") == count)
+            self.assertEqual(self.shell("b", f"cat rates /run/abreast-disk{self.volume}/rates"), "new\nstale")
+        self.assertNotIn(str(self.volume), str(lab.report("b", "status")["advice"]))
+
     def test_a_fresh_start_fills_from_beneath_the_mount_and_old_handles_lead_nowhere(self):
         self.put_on_disk("rates", "from the disk")
         lab = self.start()
@@ -406,3 +438,10 @@ class Outages(VolumeTest):
         lab = self.start()
         lab.fault("kill arbiter")
         self.assertEqual([self.shell(machine, "cat rates") for machine in "ab"], ["1.0"] * 2)
+
+    def test_nor_does_it_on_a_spare(self):  # bug 680
+        self.put_on_disk("rates", "1.0")
+        lab = self.start(spares=1, storage=None)
+        wait_steady(lab)
+        lab.fault("kill arbiter")
+        self.assertEqual([self.shell(machine, "cat rates") for machine in "abc"], ["1.0"] * 3)

@@ -10,6 +10,7 @@
 #include <cstdlib>
 
 #include "base/error.h"
+#include "daemon/mount/cache_watch.h"
 #include "protocol/mount/folder_numbers.h"
 
 namespace abreast::daemon {
@@ -23,6 +24,7 @@ struct FileSystem::State {
 
   mount::Client& client;
   uint16_t volume;
+  CacheWatch cache;
   fuse_session* session = nullptr;
   fuse_buf request{};
   mount::FolderNumbers folders{};
@@ -41,6 +43,8 @@ using Inode = fuse_ino_t;
 
 static_assert(FUSE_ROOT_ID == wire::kRootNode);
 constexpr size_t kMaxRequestsAtOnce = 64;
+// The most that libfuse allows. Each piece of a writev() takes up whole pages of it.
+constexpr size_t kMaxRequestBytes = 1 << 20;
 
 State& state_of(Request request) { return *static_cast<State*>(fuse_req_userdata(request)); }
 
@@ -52,18 +56,25 @@ std::string both(const char* first, const char* second) {
   return std::string(first) + '\0' + second;
 }
 
-// Makes the call, and replies with its error or else by `succeed(result, payload)`.
-template <typename Succeed>
-void ask(Request request, FileCall call, Bytes payload, Succeed succeed) {
+FileCall addressed(Request request, FileCall call) {
   State& state = state_of(request);
   call.volume = state.volume;
   call.node = state.folders.node_of(call.node);
   if (call.kind == Kind::kRename) call.other = state.folders.node_of(call.other);
   call.user = fuse_req_ctx(request)->uid;
   call.group = fuse_req_ctx(request)->gid;
-  state.client.call(call, payload, [=](long result, Bytes reply) mutable {
+  return call;
+}
+
+// Makes the call, and replies with its error or else by `succeed(result, payload)`.
+template <typename Succeed>
+void ask(Request request, const FileCall& call, Bytes payload, Succeed succeed) {
+  auto on_reply = [=](long result, Bytes reply) mutable {
     result < 0 ? void(fuse_reply_err(request, -result)) : void(succeed(result, reply));
-  });
+  };
+  State& state = state_of(request);
+  state.client.call(addressed(request, call), payload, on_reply,
+                    fuse_req_ctx(request)->pid != state.cache.thread_id());
 }
 
 // The same for a reply that is one structure.
@@ -125,22 +136,25 @@ void ask_for_status(Request request, const FileCall& call, Bytes payload = {}) {
 
 void ask_for_handle(Request request, const FileCall& call, std::string_view name = {}) {
   mount::Client& client = state_of(request).client;
-  ask_for<wire::FileStatus>(request, call, bytes_of_text(name), [=, &client](const auto& status) {
-    const fuse_entry_param entry = entry_of(status);
-    const fuse_file_info file{.direct_io = 1, .fh = client.keep(status.handle)};
-    const int failure = call.kind == Kind::kCreate ? fuse_reply_create(request, &entry, &file)
-                                                   : fuse_reply_open(request, &file);
-    if (failure != 0)
-      client.call({.kind = Kind::kRelease, .handle = file.fh}, {}, [](long, Bytes) {});
-  });
+  CacheWatch& cache = state_of(request).cache;
+  ask_for<wire::FileStatus>(
+      request, call, bytes_of_text(name), [=, &client, &cache](const auto& status) {
+        const Inode node = call.kind == Kind::kCreate ? status.node : call.node;
+        const fuse_entry_param entry = entry_of(status);
+        const fuse_file_info file{.direct_io = 1, .fh = client.keep(status.handle)};
+        const int failure = call.kind == Kind::kCreate ? fuse_reply_create(request, &entry, &file)
+                                                       : fuse_reply_open(request, &file);
+        if (failure == 0) return cache.note_opened(node);
+        client.call({.kind = Kind::kRelease, .handle = file.fh}, {}, [](long, Bytes) {});
+      });
 }
 
 uint64_t handle_of(const fuse_file_info* file) { return file != nullptr ? file->fh : 0; }
 
 void start(void*, fuse_conn_info* connection) {
-  connection->max_write = wire::kMaxFileDataBytes;
+  connection->max_write = kMaxRequestBytes;
   // The kernel is to clear set-user-ID bits. And a read is one call, at one moment.
-  connection->want &= ~(FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_ASYNC_DIO | FUSE_CAP_AUTO_INVAL_DATA);
+  connection->want &= ~(FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_ASYNC_DIO);
 }
 
 void set_status(Request request, Inode node, struct stat* status, int which, fuse_file_info* file) {
@@ -177,7 +191,9 @@ void make(Request request, Inode folder, std::string_view names, mode_t mode) {
   ask_for_entry(request, {.kind = Kind::kMake, .node = folder, .mode = mode}, names);
 }
 
-void read_file(Request request, Inode, size_t bytes, off_t offset, fuse_file_info* file) {
+void read_file(Request request, Inode node, size_t bytes, off_t offset, fuse_file_info* file) {
+  // Only a read for the page cache is on no process's behalf.
+  if (file->lock_owner == 0) state_of(request).cache.note_cached(node);
   const auto length = static_cast<int64_t>(bytes);
   ask(request, {.kind = Kind::kRead, .handle = file->fh, .offset = offset, .length = length}, {},
       [=](long, Bytes data) {
@@ -185,12 +201,26 @@ void read_file(Request request, Inode, size_t bytes, off_t offset, fuse_file_inf
       });
 }
 
+// In as many calls as it takes. `done` bytes of the request have been written already.
+void write_rest(Request request, const FileCall& call, Bytes data, size_t done) {
+  const Bytes part = data.first(std::min(data.size(), wire::kMaxFileDataBytes));
+  const auto rest = std::make_shared<Buffer>(part.end(), data.end());
+  FileCall next = call;
+  next.offset += std::ssize(part);
+  state_of(request).client.call(addressed(request, call), part, [=](long count, Bytes) {
+    if (count < 0 && done == 0) return void(fuse_reply_err(request, static_cast<int>(-count)));
+    const size_t written = done + std::max(count, 0L);
+    if (rest->empty() || count < std::ssize(part)) return void(fuse_reply_write(request, written));
+    write_rest(request, next, *rest, written);
+  });
+}
+
 // The kernel's offset for O_APPEND is only a guess, so the file server finds the end.
 void write_file(Request request, Inode, const char* data, size_t bytes, off_t offset,
                 fuse_file_info* file) {
   const auto flags = static_cast<uint32_t>(file->flags);
-  ask(request, {.kind = Kind::kWrite, .handle = file->fh, .offset = offset, .flags = flags},
-      bytes_of_text({data, bytes}), [=](long count, Bytes) { fuse_reply_write(request, count); });
+  write_rest(request, {.kind = Kind::kWrite, .handle = file->fh, .offset = offset, .flags = flags},
+             bytes_of_text({data, bytes}), 0);
 }
 
 void allocate(Request request, Inode, int mode, off_t offset, off_t length, fuse_file_info* file) {
@@ -369,7 +399,8 @@ void add_calls_on_files(fuse_lowlevel_ops& on) {
   on.flush = [](Request request, Inode, fuse_file_info* file) {
     ask_for_nothing(request, {.kind = Kind::kClose, .handle = file->fh, .other = file->lock_owner});
   };
-  on.release = [](Request request, Inode, fuse_file_info* file) {
+  on.release = [](Request request, Inode node, fuse_file_info* file) {
+    state_of(request).cache.note_released(node);
     ask_for_nothing(request, {.kind = Kind::kRelease, .handle = file->fh});
   };
   on.getlk = test_lock;
@@ -381,8 +412,9 @@ void add_calls_on_files(fuse_lowlevel_ops& on) {
 
 }  // namespace
 
-FileSystem::FileSystem(Descriptor device, uint16_t volume, mount::Client& client)
-    : state_(new State{client, volume}) {
+FileSystem::FileSystem(Descriptor device, const std::filesystem::path& path, uint16_t volume,
+                       mount::Client& client)
+    : state_(new State{client, volume, CacheWatch(path)}) {
   fuse_lowlevel_ops operations{.init = start};
   add_calls_on_names(operations);
   add_calls_on_files(operations);

@@ -1,9 +1,10 @@
 // One volume as a FUSE file system: turns the kernel's requests into calls to the file server.
 //
-// The kernel caches no name, status or byte, and checks permissions by the status that it has just
-// been given. It refuses shared mappings of such files, with ENODEV.
+// The kernel caches no name or status, and bytes only as cache_watch.h says. It checks permissions
+// by the status that it has just been given. It refuses shared mappings of such files, with ENODEV.
 #pragma once
 
+#include <filesystem>
 #include <memory>
 
 #include "base/descriptor.h"
@@ -13,9 +14,10 @@ namespace abreast::daemon {
 
 class FileSystem {
  public:
-  // `device` is a /dev/fuse that has been mounted. `volume` is its place in the client's kHello.
-  // `client` must outlive it, and must not be used afterwards. Throws Error.
-  FileSystem(Descriptor device, uint16_t volume, mount::Client& client);
+  // `device` is a /dev/fuse that is mounted at `path`. `volume` is its place in the client's
+  // kHello. `client` must outlive it, and must not be used afterwards. Throws Error.
+  FileSystem(Descriptor device, const std::filesystem::path& path, uint16_t volume,
+             mount::Client& client);
   ~FileSystem();
 
   // Poll it for POLLIN while the client has room. -1 once an operator has unmounted the volume.

@@ -1,11 +1,12 @@
 #include "daemon/mount/mount_loop.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "base/poll.h"
 #include "base/random.h"
 #include "daemon/loop/arbiter.h"
-#include "daemon/mount/mount_point.h"
+#include "daemon/loop/kept_record.h"
 #include "io/launch/user.h"
 #include "io/launch/volumes.h"
 #include "protocol/wire/mount_address.h"
@@ -49,11 +50,30 @@ MountLoop::MountLoop(const config::Config& config)
       tunnels_(io::TlsContext(config.link), config.link.address.text(),
                {.mount = address_, .service = config.service.address}),
       client_(client_settings(config, address_, volumes_),
-              [this](const wire::Segment& segment) { tunnels_.send(segment); }) {
-  for (const config::Path& volume : volumes_) {
-    file_systems_.emplace_back(mount_volume(volume, launch::find_user(config.guest.user)),
-                               file_systems_.size(), client_);
-    spdlog::info("The volume {} is mounted.", volume.string());
+              [this](const wire::Segment& segment) { tunnels_.send(segment); }),
+      mount_table_(or_throw(open(io::kMountTable, O_RDONLY | O_CLOEXEC), "watch the mounts")),
+      latest_(volumes_.size()) {
+  for (size_t volume = 0; volume < volumes_.size(); ++volume) mount(volume);
+}
+
+void MountLoop::mount(uint16_t volume) {
+  const config::Path& path = volumes_[volume];
+  auto [device, id, mark] = mount_volume(path, launch::find_user(config_.guest.user));
+  served_.push_back({id, std::move(mark),
+                     std::make_unique<FileSystem>(std::move(device), path, volume, client_)});
+  latest_[volume] = id;
+  spdlog::info("The volume {} is mounted.", path.string());
+}
+
+// A disk that comes late would show its stale files at the volume's path.
+void MountLoop::mount_hidden_volumes() {
+  for (size_t volume = 0; volume < volumes_.size(); ++volume) {
+    try {
+      if (io::volume_mounts_at(volumes_[volume]).empty() && io::is_volume_mount(latest_[volume]))
+        mount(volume);
+    } catch (const std::exception& error) {
+      spdlog::error("The volume {} stays hidden. {}", volumes_[volume].string(), error.what());
+    }
   }
 }
 
@@ -61,16 +81,18 @@ void MountLoop::run() {
   std::vector<pollfd> waits;
   for (Time next = Time::max();;) {
     waits.clear();
-    for (const FileSystem& each : file_systems_)
-      waits.push_back({each.fd(), static_cast<short>(client_.has_room() ? POLLIN : 0)});
+    for (const Served& each : served_)
+      waits.push_back({each.files->fd(), static_cast<short>(client_.has_room() ? POLLIN : 0)});
     if (std::ranges::all_of(waits, [](const pollfd& each) { return each.fd < 0; })) return;
+    waits.push_back({mount_table_.get(), POLLPRI});
     tunnels_.add_waits(waits);
     poll_until(waits, next);
 
     auto wait = waits.begin();
-    for (FileSystem& each : file_systems_) {
-      if ((wait++)->revents != 0) each.take_requests();
+    for (Served& each : served_) {
+      if ((wait++)->revents != 0) each.files->take_requests();
     }
+    if (wait->revents != 0) mount_hidden_volumes();
     const Time now = Clock::now();
     if (client_.is_in_use()) {
       look_for_service(now);
@@ -115,12 +137,14 @@ MountLoop::Findings MountLoop::find_out(config::Config last) {
                                  config.machine.text);
   });
   attempt([&] { found.context.emplace(config.link); });
+  // Without the arbiter, a spare goes by the last record that it has seen.
+  auto record = replica::decode_record(read_kept_record(kept_record_file(config)));
   attempt([&] {
-    const std::optional<replica::Record> record = read_record(config, kTryEachMember).record;
-    if (!record) return;
-    found.machines = {{record->primary.address}};
-    if (record->backup) found.machines->insert(record->backup->address);
+    if (auto present = read_record(config, kTryEachMember).record) record = std::move(present);
   });
+  if (!record) return found;
+  found.machines = {{record->primary.address}};
+  if (record->backup) found.machines->insert(record->backup->address);
   return found;
 }
 

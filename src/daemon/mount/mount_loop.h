@@ -3,10 +3,10 @@
 #pragma once
 
 #include <future>
-#include <list>
 
 #include "config/config.h"
 #include "daemon/mount/file_system.h"
+#include "daemon/mount/mount_point.h"
 #include "io/mount/mount_tunnels.h"
 
 namespace abreast::daemon {
@@ -30,6 +30,14 @@ class MountLoop {
     std::optional<io::MountTunnels::Addresses> machines;
   };
 
+  struct Served {
+    io::MountId id;
+    Descriptor mark;
+    std::unique_ptr<FileSystem> files;
+  };
+
+  void mount(uint16_t volume);
+  void mount_hidden_volumes();
   static Findings find_out(config::Config last);
   void look_for_service(Time now);
   void log_trouble();
@@ -39,7 +47,9 @@ class MountLoop {
   const wire::Ipv4Address address_;
   io::MountTunnels tunnels_;
   mount::Client client_;
-  std::list<FileSystem> file_systems_;
+  const Descriptor mount_table_;
+  std::vector<Served> served_;       // hidden ones too, since programs may have files open there
+  std::vector<io::MountId> latest_;  // for each volume
   std::future<Findings> findings_;
   Time find_out_at_{};
   std::string logged_trouble_;

@@ -5,7 +5,7 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
-#include "io/mount/mount_table.h"
+#include "protocol/wire/file_calls.h"
 
 namespace abreast::daemon {
 namespace {
@@ -32,14 +32,14 @@ void bind_privately(const fs::path& folder, const fs::path& place) {
 
 // Only root may go that way, since it passes by the permissions of the folders above the volume.
 void keep_within_reach(const fs::path& volume) {
-  if (io::mounts_at(io::kCoveredFolders) == 0) {
+  if (io::mounts_at(io::kCoveredFolders).empty()) {
     fs::create_directories(io::kCoveredFolders);
     or_throw(::mount("abreast", io::kCoveredFolders, "tmpfs", MS_NOSUID | MS_NODEV, "mode=700"),
              fmt::format("mount a tmpfs at {}", io::kCoveredFolders));
   }
   const fs::path place = io::covered_folder_of(volume);
   // An operator who has unmounted the volume may have replaced its folder since.
-  unmount(place, io::mounts_at(place));
+  unmount(place, io::mounts_at(place).size());
   fs::create_directories(place);
   bind_privately(volume, place);
 }
@@ -54,21 +54,23 @@ void make_if_missing(const fs::path& volume, launch::User owner) {
 }  // namespace
 
 // libfuse's own mounting looks at the path first, and so can't mount over one that has ended.
-Descriptor mount_volume(const fs::path& volume, launch::User owner) {
+Mount mount_volume(const fs::path& volume, launch::User owner) {
   Descriptor device(or_throw(open("/dev/fuse", O_RDWR | O_CLOEXEC | O_NONBLOCK), "open /dev/fuse"));
-  if (const size_t earlier = io::volume_mounts_at(volume)) {
+  if (const size_t earlier = io::volume_mounts_at(volume).size()) {
     unmount(volume, earlier - 1);  // the lowest stays, to cover the disk meanwhile
   } else {
     make_if_missing(volume, owner);
     keep_within_reach(volume);
   }
-  const std::string options =
-      fmt::format("fd={},rootmode={:o},user_id={},group_id={},default_permissions,allow_other",
-                  device.get(), S_IFDIR, geteuid(), getegid());
+  const std::string options = fmt::format(
+      "fd={},rootmode={:o},user_id={},group_id={},max_read={},default_permissions,allow_other",
+      device.get(), S_IFDIR, geteuid(), getegid(), wire::kMaxFileDataBytes);
   or_throw(::mount("abreast", volume.c_str(), io::kVolumeMountType,
                    MS_NOSUID | MS_NODEV | MS_NOATIME, options.c_str()),
            "mount the volume " + volume.string());
-  return device;
+  const std::vector<io::MountId> mounts = io::volume_mounts_at(volume);
+  if (mounts.empty()) throw Error("Another mount has hidden the volume " + volume.string() + ".");
+  return {std::move(device), mounts.front(), io::mark_as_served(mounts.front())};
 }
 
 }  // namespace abreast::daemon

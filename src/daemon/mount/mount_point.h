@@ -9,11 +9,17 @@
 
 #include "base/descriptor.h"
 #include "io/launch/user.h"
+#include "io/mount/mount_table.h"
 
 namespace abreast::daemon {
 
-// `volume` has no links or dots. If it is missing, it is made for `owner`. Gives the mount's
-// /dev/fuse, which doesn't block. Throws Error.
-Descriptor mount_volume(const std::filesystem::path& volume, launch::User owner);
+struct Mount {
+  Descriptor device;  // its /dev/fuse, which doesn't block
+  io::MountId id;
+  Descriptor mark;  // see io::mark_as_served()
+};
+
+// `volume` has no links or dots. If it is missing, it is made for `owner`. Throws Error.
+Mount mount_volume(const std::filesystem::path& volume, launch::User owner);
 
 }  // namespace abreast::daemon

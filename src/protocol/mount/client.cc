@@ -24,7 +24,7 @@ std::string explain_refusal(long result) {
 
 }  // namespace
 
-uint64_t Client::call(FileCall call, Bytes payload, OnReply on_reply) {
+uint64_t Client::call(FileCall call, Bytes payload, OnReply on_reply, bool is_awaited) {
   if (call.handle != 0) {
     if (!stream_ || call.handle >> kHandleBits != connections_) return on_reply(-EIO, {}), 0;
     call.handle &= (uint64_t{1} << kHandleBits) - 1;
@@ -38,7 +38,7 @@ uint64_t Client::call(FileCall call, Bytes payload, OnReply on_reply) {
   const bool may_repeat = has_been_answered_ && call.handle == 0 &&
                           (call.kind == Kind::kStatus || call.kind == Kind::kLookUp);
   send({call, may_repeat ? Buffer(payload.begin(), payload.end()) : Buffer(), std::move(on_reply),
-        may_repeat},
+        may_repeat, is_awaited},
        payload);
   return call.number;
 }
@@ -112,7 +112,9 @@ Time Client::advance(Time now) {
   if (!stream_) return Time::max();
   const Duration step =
       std::min(now - std::min(std::exchange(advanced_at_, now), now), kLongestStep);
-  silent_for_ = pending_.empty() ? Duration{} : silent_for_ + step;
+  const bool is_awaited =
+      std::ranges::any_of(pending_, [](const auto& each) { return each.second.is_awaited; });
+  silent_for_ = is_awaited ? silent_for_ + step : Duration{};
   idle_for_ = pending_.empty() && open_handles_ == 0 ? idle_for_ + step : Duration{};
   if (silent_for_ >= (is_in_outage_ ? kPatienceInOutage : kPatience)) {
     is_in_outage_ = true;

@@ -35,7 +35,8 @@ class Client {
       : settings_(std::move(settings)), send_(std::move(send)) {}
 
   // Gives the call's number. `call.handle` is 0, or one that keep() has given.
-  uint64_t call(wire::FileCall call, Bytes payload, OnReply on_reply);
+  // One that no program awaits waits out any outage, and so costs no program its files and locks.
+  uint64_t call(wire::FileCall call, Bytes payload, OnReply on_reply, bool is_awaited = true);
   // For the handle in a reply, from within its OnReply. It must be given to a kRelease in the end.
   uint64_t keep(uint64_t handle);
   // While this is false, further calls should be left with the kernel.
@@ -65,6 +66,7 @@ class Client {
     Buffer name;  // only of a call that may be repeated
     OnReply on_reply;
     bool may_repeat = false;
+    bool is_awaited = true;
   };
 
   void connect();

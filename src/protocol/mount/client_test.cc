@@ -197,5 +197,18 @@ TEST_F(MountClient, HangsUpOnlyOnceNothingIsOpen) {
   EXPECT_EQ(port_, 0);
 }
 
+TEST_F(MountClient, ACallThatNoProgramAwaitsOutlastsAnOutageAndSoDoOpenFiles) {
+  const uint64_t handle = open();
+  loss_ = 1;
+  client_.call(
+      {.kind = Kind::kStatus}, {}, [this](long result, Bytes) { results_.push_back(result); },
+      false);
+  pass(2 * Client::kPatience);
+  loss_ = 0;
+  call({.kind = Kind::kRead, .handle = handle});
+  pass(1s);
+  EXPECT_THAT(results_, ElementsAre(2, 3));
+}
+
 }  // namespace
 }  // namespace abreast::mount

@@ -1,0 +1,73 @@
+#include "daemon/mount/cache_watch.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/check.h"
+#include "base/descriptor.h"
+#include "base/time.h"
+
+namespace abreast::daemon {
+namespace {
+
+constexpr Duration kCheckEvery = 50ms;
+
+// How Linux names an inode of FUSE's to open_by_handle_at().
+struct InodeHandle {
+  uint32_t bytes = 3 * sizeof(uint32_t);
+  int type = 0x81;  // FILEID_INO64_GEN
+  uint32_t high = 0;
+  uint32_t low = 0;
+  uint32_t generation = 0;
+};
+
+void ask_for_status(const Descriptor& root, uint64_t inode) {
+  InodeHandle handle{.high = static_cast<uint32_t>(inode >> 32),
+                     .low = static_cast<uint32_t>(inode)};
+  const Descriptor file(
+      open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC));
+  struct stat status {};
+  if (file) fstat(file.get(), &status);
+}
+
+}  // namespace
+
+void CacheWatch::note_cached(uint64_t inode) {
+  const std::lock_guard lock(mutex_);
+  cached_.insert(inode);
+  changed_.notify_one();
+}
+
+// The next open drops the file's pages.
+void CacheWatch::note_released(uint64_t inode) {
+  if (--opens_[inode] > 0) return;
+  opens_.erase(inode);
+  const std::lock_guard lock(mutex_);
+  cached_.erase(inode);
+}
+
+std::set<uint64_t> CacheWatch::await_inodes(const std::stop_token& stop) {
+  std::set<uint64_t> inodes;
+  std::unique_lock lock(mutex_);
+  while (inodes.empty() && !stop.stop_requested()) {
+    changed_.wait(lock, stop, [&] { return !cached_.empty(); });
+    changed_.wait_for(lock, stop, kCheckEvery, [] { return false; });
+    inodes = cached_;
+  }
+  return inodes;
+}
+
+void CacheWatch::run(const std::stop_token& stop) {
+  thread_id_ = gettid();
+  // No signal ends a wait for a request that has been taken. So if this thread kept /dev/fuse open,
+  // a process that was killed during one would wait for itself for ever.
+  ABREAST_CHECK(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0);
+  for (std::set<uint64_t> inodes; !(inodes = await_inodes(stop)).empty();) {
+    const Descriptor root(open(volume_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!root) continue;  // The service is down.
+    for (const uint64_t inode : inodes) ask_for_status(root, inode);
+  }
+}
+
+}  // namespace abreast::daemon

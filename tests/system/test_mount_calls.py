@@ -1,0 +1,111 @@
+"""Each way to read and write a file gives on a mount what it gives on a local disk, with writers on two machines."""
+
+from pathlib import Path
+
+from support.volumes import Program, VolumeTest, run
+
+WAYS = """
+import mmap
+def open_at(path, flags=0):
+    global file
+    file = os.open(path, os.O_RDWR | os.O_CREAT | flags)
+def through_pipe(move):
+    source, sink = os.pipe()
+    return os.read(source, count) if (count := move(sink)) else b""
+def copied():
+    copy = os.open("copy", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+    return os.pread(copy, os.copy_file_range(file, copy, 4096, 0), 0)
+def mapped():
+    with mmap.mmap(file, 0, mmap.MAP_PRIVATE) as memory:
+        return memory[:]
+def scattered():
+    pieces = [bytearray(7) for _ in range(100)]
+    count = os.preadv(file, pieces, 0)
+    return b"".join(pieces)[:count]
+def in_pipe(data):
+    source, sink = os.pipe()
+    os.write(sink, data)
+    return source
+def in_file(data):
+    source = os.open("source", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+    os.write(source, data)
+    return source
+"""
+READS = ["os.pread(file, 4096, 0)", "scattered()", "mapped()"]
+CACHED_READS = [
+    "through_pipe(lambda sink: os.sendfile(sink, file, 0, 4096))",
+    "through_pipe(lambda sink: os.splice(file, sink, 4096, 0))",
+    "copied()",
+]
+WRITES = [
+    "os.pwrite(file, {data}, {at})",
+    "os.pwritev(file, [{data}[:3], {data}[3:]], {at})",
+    "os.splice(in_pipe({data}), file, 10, None, {at})",
+    "os.copy_file_range(in_file({data}), file, 10, 0, {at})",
+    "(os.lseek(file, {at}, 0), os.sendfile(file, in_file({data}), 0, 10))[1]",
+]
+
+
+class AsOnADisk(VolumeTest):
+    storage = None
+
+    def start_programs(self, text="0", flags=0):
+        """One on each machine, and one on a local disk."""
+        self.put_on_disk("cards", text)
+        self.start()
+        local = self.enterContext(Program())
+        run(local, f"os.chdir('{self.make_folder()}'); open('cards', 'w').write('{text}')")
+        programs = self.program("a"), self.program("b"), local
+        for program in programs:
+            run(program, f"{WAYS}\nopen_at('cards', {flags})")
+        return programs
+
+    def test_every_read_sees_every_kind_of_write(self):  # bug 671
+        *machines, local = self.start_programs()
+        for count, write in enumerate(WRITES * 2):
+            writer, reader = machines[count % 2], machines[1 - count % 2]
+            for program in (writer, local):
+                self.assertEqual(program(write.format(data=b"%d" % count * 10, at=count // 3 * 7)), 10)
+            for read in CACHED_READS:
+                self.lab.wait_for(f"{read} to see {write}", lambda _: reader(read) == local(read))
+            for read in READS:
+                self.assertEqual(reader(read), local(read))
+            # So its next reads are of pages that were cached before the other's write.
+            self.assertEqual(writer(CACHED_READS[0]), local(CACHED_READS[0]))
+
+    def test_sendfile_sees_a_write_at_once(self):
+        writer, reader, _ = self.start_programs()
+        written, seen = [b"%d" % count for count in range(10)], []
+        for data in written:
+            self.assertEqual(writer(f"os.pwrite(file, {data}, 0)"), 1)
+            seen.append(reader(CACHED_READS[0]))
+        self.assertLessEqual(set(seen), set(written))
+        with self.known_bug(671):
+            self.assertEqual(seen, written)
+
+    def test_a_long_write_is_whole(self):
+        writer, reader, _ = self.start_programs()
+        data = "__import__('random').Random(1).randbytes(3_000_000)"
+        self.assertEqual(writer(f"os.pwrite(file, {data}, 5)"), 3_000_000)
+        self.assertIs(reader(f"os.pread(file, 4_000_000, 5) == {data}"), True)
+
+    def count_torn_lines(self, pieces):
+        *machines, _ = self.start_programs("", "os.O_APPEND")
+        lines = [[letter * 8] * (pieces - 1) + [b"\n"] for letter in (b"a", b"b")]
+        for machine, line in zip(machines, lines):
+            # No piece lies across two pages.
+            run(machine, f"page = memoryview(mmap.mmap(-1, 9)); page[:] = {line[0] + line[-1]}")
+        for machine in machines:
+            machine.begin(f"{{os.writev(file, [page[:8]] * {pieces - 1} + [page[8:]]) for _ in range(50)}}")
+        self.assertEqual([machine.result() for machine in machines], [{8 * pieces - 7}] * 2)
+        found = Path(f"/proc/{self.mount_process('a')}/root{self.volume}/cards").read_bytes()
+        self.assertEqual(sorted(found), sorted(b"".join(lines[0] + lines[1]) * 50))
+        return 100 - sum(found.splitlines(True).count(b"".join(line)) for line in lines)
+
+    def test_an_append_of_256_pieces_is_whole(self):  # bug 672
+        self.assertEqual(self.count_torn_lines(256), 0)
+
+    def test_an_append_of_as_many_pieces_as_linux_allows_is_whole(self):
+        torn = self.count_torn_lines(1024)
+        with self.known_bug(672):
+            self.assertEqual(torn, 0)
