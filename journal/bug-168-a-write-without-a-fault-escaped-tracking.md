@@ -19,7 +19,7 @@ The runtime makes no such write to tracked memory: it takes `MADV_POPULATE_WRITE
 | Compare the process's count of faults with the log's | Not built. Linux charges such a fault to the writer, and not to the guest. |
 | Refuse such writes, by synchronous userfaultfd | Not built. Every first write of the server's would then wait for another thread. |
 
-**Fix.** [`Scrubber`](../src/io/dirty/scrubber.h) runs both patrols on the image's thread, on both replicas, for a 33rd and a 101st of its time.
+**First fix.** [`Scrubber`](../src/io/dirty/scrubber.h) runs both patrols on the image's thread, on both replicas, for a 33rd and a 101st of its time.
 Neither can judge what it finds, since the guest runs meanwhile: an open page may have a fault event on its way, and the backup's guest rightly differs from its shadow.
 So they only name suspects. Tracking clears a suspect by giving its page. The rest are compared at the next cut, when guest and shadow must be equal, and that makes the count exact.
 A page that differs goes into the primary's checkpoint, or is put back on the backup, and counts in `missed_pages_total`. A page that had lost its protection is tracked again, whether it differs or not.
@@ -44,8 +44,18 @@ A repair would hide a bug from `checkpoint.verify`, so the tests of whole images
 The aim was to leave p99 alone, and that was missed: it was higher in each of the three pairs, by 0.09 ms between the medians.
 The likely cause is that a patrol also runs in the hurried rounds just before a cut, where the backup's review waits for its slice. To keep the patrols out of those rounds has not been tried.
 
-**What is left.** A checkpoint of a guest of over 64 MiB lacks such a write if it is cut before the patrol has come by, and a failover in that moment loses the page's changes.
-That is one lap of the page tables. It is one lap of the comparison if a batched protect has covered the page first, which only a guest without idle moments makes.
-Nothing is counted until the next checkpoint, which is also the first moment at which the write could matter.
+**That was not enough.** A checkpoint of a guest of over 64 MiB lacked such a write if it was cut before the patrol had come by, and a failover in that moment lost the page's changes.
+That was one lap of the page tables, or one of the comparison if a batched protect had covered the page first.
+
+**Second fix.** The patrol of page tables is gone, and nothing depends on time.
+
+- Each cut reads all page tables of every core. It first asks Linux only what is unprotected, which takes a faster path than the patrol did, and then asks of those parts what is mapped.
+- A batched protect reports the pages that it has protected, in [`SweptPages`](../src/guest/control.h). The host takes those that it didn't know of.
+
+A scan after the pause was considered. It would spare the guest, but not the clients, whose answers wait for the checkpoint either way. And a page that it found would have no known contents at the cut, so the protocol would need a way to take a checkpoint back.
+
+**Its cost** is that scan in each pause, which grows with the guest's size and its cores. `tracking_cost` prints it as `cut_us`: COST
+
+**What is left.** A write that lifts no protection, as one to the image's file or to the runtime's own noted pages, is found only by the comparison. It hides none of the server's writes.
 
 **Tests.** [test_missed_writes.py](../tests/system/test_missed_writes.py), and `Scrubbing` in [tracking_test.cc](../tests/guest/tracking_test.cc).

@@ -15,6 +15,7 @@
 #include "guest/features.h"
 #include "guest/limits.h"
 #include "guest/note_ring.h"
+#include "guest/pagemap_scan.h"
 #include "guest/store_patches.h"
 #include "protocol/checkpoint/page.h"
 #include "protocol/wire/destination.h"
@@ -86,6 +87,17 @@ struct ProtectionQueue {
   alignas(128) std::atomic<uint64_t> urgent;
   alignas(128) std::atomic<uint64_t> done;  // by the guest
   alignas(128) std::array<Entry, kCapacity> entries;
+};
+
+// The pages that a core's latest batched protect has found unprotected. One that another process
+// had written took no fault, so the host would never hear of it otherwise.
+struct SweptPages {
+  // Once it is full, the rest are protected unreported.
+  static constexpr size_t kCapacity = 1 << 17;
+
+  std::atomic<uint32_t> count;        // by the guest. The host clears it before it asks again
+  std::atomic<uint32_t> is_sweeping;  // so that some may be protected, and not counted yet
+  std::array<PagemapScan::Range, kCapacity> ranges;
 };
 
 // One of the guest's processes: see core/cores.h. Each has page tables of its own, so the host
@@ -314,6 +326,7 @@ struct Control {
   Ring<kRingBytes> log_writes;
   std::atomic<uint32_t> log_writer_asleep;  // a futex, like Core::asleep
   ChanceSites chance_sites;
+  std::array<SweptPages, kMaxCores + 1> swept;
 };
 
 }  // namespace abreast::guest

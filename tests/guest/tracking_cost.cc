@@ -75,6 +75,9 @@ class Trial {
     guest_.run(wire::Batch::kCut);
     image_->take_all(pages_);
     level_shadow({pages_, image_->lines_taken()});
+    const Time began = Clock::now();
+    image_->take_all(pages_);
+    std::cout << " | cut_us=" << (Clock::now() - began) / 1us;
     pages_.clear();
     checkpoint::append_pages(image_->existing(), pages_);
     ABREAST_CHECK(level_shadow({pages_}) == 0);

@@ -179,17 +179,31 @@ TEST_F(Scrubbing, APageThatHasOnlyLostItsProtectionIsTrackedAgainAndNotCounted) 
   EXPECT_EQ(image_.scrub_counts().missed_pages, 0);
 }
 
-TEST_F(Scrubbing, ALargeGuestsPageTablesAreReadBetweenCuts) {
+TEST_F(Scrubbing, ALargeGuestsVeryNextCutHasAWriteThatTookNoFault) {  // bug 168
   run_until("wrote all");
   cut();
   settle();
-  poke(0);  // which changes nothing that a comparison could find
-  eventually([&] {
-    follow_for_a_moment();
-    EXPECT_EQ(cut(), PageList{});
-    image_.take_all(pages_);
-    return std::ranges::count(pages_, page_) == 1;
-  });
+  poke(7);
+  EXPECT_EQ(cut(), PageList{page_});
+}
+
+TEST_F(Scrubbing, EvenIfABatchedProtectHasCoveredItUp) {
+  run_until("wrote all");
+  cut();
+  settle();
+  // Every other page loses its protection, and so is to be protected again.
+  const checkpoint::PageNumber first = page_;
+  for (; page_ < first + 2000; page_ += 2) poke(7);
+  cut();
+  page_ = first + 1501;
+  poke(7);
+  const uint64_t batches = image_.batched_protects();
+  image_.protect_in_batch();
+  ASSERT_EQ(image_.batched_protects(), batches + 1);
+  const guest::ProtectionQueue& queue = guest_.protection_queue(0);
+  eventually([&] { return queue.done == queue.asked; });
+  cut();
+  EXPECT_EQ(image_.image().shadow_page(page_)[1], 7);
 }
 
 TEST_F(Scrubbing, AWriteThatLeavesThePageProtectedIsFoundByComparison) {

@@ -37,7 +37,13 @@ class MissedWrites(FaultTest):
         self.assertIn("Tracking missed writes to 1 of the guest's pages", lab.log(machine))
 
     def test_what_a_client_was_told_of_one_outlasts_a_failover(self):
-        lab, connection, machine = self.start_and_poke("primary", ballast_mib=0)
+        self.assert_outlasts_a_failover(ballast_mib=0)
+
+    def test_so_it_does_in_a_large_guest(self):
+        self.assert_outlasts_a_failover(ballast_mib=200)
+
+    def assert_outlasts_a_failover(self, ballast_mib):
+        lab, connection, machine = self.start_and_poke("primary", ballast_mib)
         self.assertEqual(obliging.ask(connection, "page.__setitem__(2, 9) or list(page[:3])"), [1, 7, 9])
         missed = lab.status()["machines"][machine]["missed_pages_total"]
         self.fail_over(lab)

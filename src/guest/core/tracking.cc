@@ -13,10 +13,25 @@
 namespace abreast::guest {
 namespace {
 
+void sweep(uint64_t begin, uint64_t end) {
+  SweptPages& swept = control().swept[machine().core];
+  swept.is_sweeping = 1;
+  while (begin < end) {
+    const std::span room = std::span(swept.ranges).subspan(swept.count);
+    PagemapScan scan{.start = begin,
+                     .end = end,
+                     .ranges = room.empty() ? nullptr : room.data(),
+                     .range_count = room.size()};
+    swept.count +=
+        or_die(kernel(SYS_ioctl, own_core().pagemap_fd, kPagemapScan, &scan), "protect pages");
+    begin = swept.count < SweptPages::kCapacity ? end : scan.walk_end;
+  }
+  swept.is_sweeping = 0;
+}
+
 void protect(const ProtectionQueue::Entry& entry) {
   if (entry.bytes > kPageBytes) {
-    PagemapScan scan{.start = entry.address, .end = entry.address + entry.bytes};
-    or_die(kernel(SYS_ioctl, own_core().pagemap_fd, kPagemapScan, &scan), "protect pages");
+    sweep(entry.address, entry.address + entry.bytes);
   } else if (!is_noted(entry.address)) {
     uffdio_writeprotect request{.range = {entry.address, kPageBytes},
                                 .mode = UFFDIO_WRITEPROTECT_MODE_WP};

@@ -36,13 +36,6 @@ class Patrol {
     }
   }
 
-  // Out of turn: calls `visit` with the first `most` slices.
-  template <typename Visit>
-  void hurry(size_t most, Visit visit) const {
-    for (auto slice = slice_from(0); slice && most-- > 0; slice = slice_from(slice->end))
-      visit(*slice);
-  }
-
  private:
   static constexpr Duration kLongestCarried = 10ms;
 

@@ -304,7 +304,6 @@ void TrackedImage::give_back_zeros(PageList& pages) {
 void TrackedImage::take_all(PageList& pages) {
   lines_taken_.clear();
   pages.clear();
-  scrubber_.hurry(guest().resident_bytes());
   take_thawed(pages);
   take_holes(pages);
   for (WriteLog& log : logs_) log.take_all(pages);

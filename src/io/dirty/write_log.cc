@@ -1,6 +1,7 @@
 #include "io/dirty/write_log.h"
 
 #include <ranges>
+#include <thread>
 
 namespace abreast::dirty {
 
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kMaxSinglePagesAsked = 128;
 constexpr size_t kBacklogWorthABatch = 320;
 constexpr Duration kBatchAfter = 25ms;
+constexpr Duration kLongestWaitForSweep = 100ms;
 
 // Only the last region is all in one piece, and its noted pages must stay unprotected.
 checkpoint::PageNumber first_batched_page(const launch::GuestProcess& guest, size_t core) {
@@ -28,6 +30,7 @@ WriteLog::WriteLog(const launch::GuestProcess& guest, size_t core, WriteProtecti
       core_(core),
       protection_(protection),
       queue_(guest.protection_queue(core)),
+      swept_(guest.swept_pages(core)),
       notes_(guest.note_ring(), guest.layout().back().image_offset / kPageBytes),
       regions_(guest.layout()),
       faults_(guest.pid_of(core), ring_bytes),
@@ -47,23 +50,51 @@ void WriteLog::take_protected(checkpoint::PageList& pages) {
   // A guest that lies about this spoils only its own checkpoints.
   uint64_t waiting = std::min<uint64_t>(asked_ - queue_.done.load(), dirty_.stretches_pending());
   dirty_.confirm_protected(dirty_.stretches_pending() - waiting, pages);
+  if (swept_.count != swept_taken_) take_swept(pages, before);
   read_faults(pages);
   if (!is_protecting_in_batch()) batched_.clear();
   ask_for_protection();
-  erase_pages(strays_, checkpoint::Pages(pages).subspan(before));
 }
 
 void WriteLog::take_all(checkpoint::PageList& pages) {
-  take_protected(pages);
+  PageList unprotected;
+  protection_.find_unprotected(unprotected);
+  strays_.insert(unprotected.begin(), unprotected.end());
   const size_t before = pages.size();
+  // A sweep may have come to a stray first.
+  const Time deadline = Clock::now() + kLongestWaitForSweep;
+  for (; swept_.is_sweeping != 0; std::this_thread::sleep_for(20us)) {
+    if (Clock::now() < deadline) continue;
+    append_batched(pages);
+    break;
+  }
+  take_protected(pages);
   dirty_.append_dirty(pages);
   erase_pages(strays_, checkpoint::Pages(pages).subspan(before));
 }
 
-void WriteLog::look_for_strays(Extent slice) {
-  PageList unprotected;
-  protection_.find_unprotected(slice, unprotected);
-  strays_.insert(unprotected.begin(), unprotected.end());
+void WriteLog::take_swept(checkpoint::PageList& pages, size_t known_from) {
+  const size_t count = swept_.count;
+  const size_t first = std::exchange(swept_taken_, count);
+  if (count >= guest::SweptPages::kCapacity) return append_batched(pages);
+  const launch::Region& window = regions_.front();
+  auto page_at = [&](uint64_t address) -> checkpoint::PageNumber {
+    const uint64_t offset = std::min(address - window.guest_address, window.bytes);
+    return (window.image_offset + offset) / kPageBytes;
+  };
+  const std::span known = std::span(pages).subspan(known_from);
+  std::ranges::sort(known);
+  PageList others;
+  for (size_t index = first; index < count; ++index) {
+    const checkpoint::PageNumber end = page_at(swept_.ranges[index].end);
+    for (auto page = page_at(swept_.ranges[index].start); page < end; ++page) {
+      if (std::ranges::binary_search(known, page)) continue;
+      // A hole that was never protected counts as written, and to read it would fill it.
+      page = next_existing_page(guest_.image_fd(), page).value_or(end);
+      if (page < end) others.push_back(page);
+    }
+  }
+  pages.insert(pages.end(), others.begin(), others.end());
 }
 
 void WriteLog::take_strays(PageSet& pages) {
@@ -95,6 +126,10 @@ void WriteLog::read_faults(checkpoint::PageList& pages) {
 // batched protect, whose fault was the only sign of it.
 void WriteLog::make_up_for_lost_faults(checkpoint::PageList& pages) {
   protection_.take_written(pages);
+  append_batched(pages);
+}
+
+void WriteLog::append_batched(checkpoint::PageList& pages) const {
   if (batched_.empty()) return;
   const Extents existing = existing_extents(guest_.image_fd());
   for (auto [first, end] : batched_) {
@@ -132,6 +167,7 @@ void WriteLog::protect_in_batch() {
   batched_for_cut_ = true;
   dirty_.start_batch(kept_up_at_, queue_.entries.size() - dirty_.stretches_pending(), to_protect_);
   batched_ = to_protect_;
+  swept_.count = swept_taken_ = 0;
   post_stretches();
   queue_.urgent.store(urgent_ = asked_);
   guest_.wake_core(core_);

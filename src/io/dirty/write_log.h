@@ -26,14 +26,13 @@ class WriteLog {
 
   // Appends the pages that were written and have since been protected, and asks for more to be.
   void take_protected(checkpoint::PageList& pages);
-  // The same, and also those that are still dirty.
+  // The same, and also those that are still dirty. A write by way of get_user_pages() lifts a
+  // page's protection with no fault event. So this reads all page tables, and notes the other
+  // unprotected pages as strays.
   void take_all(checkpoint::PageList& pages);
   // Appends what the runtime has reported, as NoteReader does.
   void take_noted(checkpoint::PageList& pages, checkpoint::LineMasks& lines);
 
-  // A write by way of get_user_pages() lifts a page's protection with no fault event. So this notes
-  // the pages of `slice` that are unprotected, as strays until they are given.
-  void look_for_strays(Extent slice);
   // Just after take_all() of a parked guest: moves the strays that are left to `pages`, and tracks
   // them again.
   void take_strays(PageSet& pages);
@@ -61,6 +60,9 @@ class WriteLog {
   bool is_behind() const;
   void read_faults(checkpoint::PageList& pages);
   void make_up_for_lost_faults(checkpoint::PageList& pages);
+  // Appends those that `pages` lacks from that index on.
+  void take_swept(checkpoint::PageList& pages, size_t known_from);
+  void append_batched(checkpoint::PageList& pages) const;
   bool is_protecting_in_batch() const { return asked_ - dirty_.stretches_pending() < urgent_; }
   void ask_for_protection();
   void post_stretches();
@@ -69,6 +71,8 @@ class WriteLog {
   size_t core_;
   WriteProtection& protection_;
   guest::ProtectionQueue& queue_;
+  guest::SweptPages& swept_;
+  size_t swept_taken_ = swept_.count;
   NoteReader notes_;
   std::vector<launch::Region> regions_;
   FaultLog faults_;

@@ -21,6 +21,7 @@ constexpr uint64_t kProtectAsynchronously = 1 << 15;
 // The kernel gathers this many at a time.
 constexpr size_t kRangesInScan = 512;
 constexpr PageNumber kPagesInTable = 512;
+constexpr PageNumber kPagesWorthACall = 128;
 constexpr uint64_t kStepBytes = 64 << 20;
 
 }  // namespace
@@ -135,12 +136,26 @@ void WriteProtection::run_scan(const launch::Region& piece, PagemapScan scan,
   }
 }
 
-void WriteProtection::find_unprotected(Extent extent, checkpoint::PageList& pages) const {
-  const PagemapScan scan{.flags = 0,
-                         .category_mask = PagemapScan::kWritten | PagemapScan::kPresent};
-  const Stretches stretches(Stretch(extent.first, extent.end));
-  for (const launch::Region& piece : pieces_of(stretches, guest::kImageBytes))
-    run_scan(piece, scan, [&](Extent found) { checkpoint::append_pages({found}, pages); });
+// Linux is several times faster if it is asked only what is unprotected. But that includes pages
+// which were never touched, so those parts are looked at again.
+void WriteProtection::find_unprotected(checkpoint::PageList& pages) {
+  cover_new_pages();
+  const PagemapScan mapped{.flags = 0,
+                           .category_mask = PagemapScan::kWritten | PagemapScan::kPresent};
+  for (const launch::Region& piece : pieces_of(covered_, guest::kImageBytes)) {
+    Extents open;
+    run_scan(piece, {.flags = 0}, [&](Extent found) {
+      if (open.empty() || found.first > open.back().end + kPagesWorthACall) open.push_back(found);
+      open.back().end = std::max(open.back().end, found.end);
+    });
+    for (const auto [first, end] : open) {
+      const uint64_t offset = first * kPageBytes;
+      run_scan(
+          {piece.guest_address + offset - piece.image_offset, offset, (end - first) * kPageBytes},
+          mapped, [&](Extent found) { checkpoint::append_pages({found}, pages); });
+    }
+  }
+  check_guest_outlasted_scan();
 }
 
 void WriteProtection::take_written(checkpoint::PageList& pages) {
@@ -157,8 +172,12 @@ void WriteProtection::take_written(checkpoint::PageList& pages) {
       }
     });
   }
-  // Some kernels even say that they have looked at everything. But memory that has gone never comes
-  // back, so if there is still some to read of, it was there for the whole scan.
+  check_guest_outlasted_scan();
+}
+
+// Some kernels even say that they have looked at everything. But memory that has gone never comes
+// back, so if there is still some to read of, it was there for the whole scan.
+void WriteProtection::check_guest_outlasted_scan() const {
   uint64_t entry = 0;
   const ssize_t count = pread(pagemap_.get(), &entry, sizeof entry, 0);
   if (count == 0 || (count < 0 && errno == ESRCH)) throw GuestGone{};

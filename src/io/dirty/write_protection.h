@@ -42,9 +42,9 @@ class WriteProtection {
   // Appends the pages that are unprotected, and protects them. The guest may be running, but is
   // then interrupted for 15 us or so for each 2 MiB that it has written to.
   void take_written(checkpoint::PageList& pages);
-  // Appends the pages of `extent` that are mapped and unprotected. It changes nothing, and so
-  // doesn't interrupt the guest.
-  void find_unprotected(checkpoint::Extent extent, checkpoint::PageList& pages) const;
+  // Appends the pages that are mapped and unprotected. It changes nothing, and so doesn't interrupt
+  // the guest.
+  void find_unprotected(checkpoint::PageList& pages);
 
  private:
   using Stretch = boost::icl::right_open_interval<checkpoint::PageNumber>;
@@ -59,6 +59,7 @@ class WriteProtection {
   // Runs `scan` over `piece`, and calls `visit` with each run of the image's pages that it gives.
   void run_scan(const launch::Region& piece, guest::PagemapScan scan,
                 const std::function<void(checkpoint::Extent)>& visit) const;
+  void check_guest_outlasted_scan() const;
   void protect(const Stretches& stretches, const std::function<void()>& between_steps);
 
   const launch::GuestProcess& guest_;

@@ -191,6 +191,7 @@ class GuestProcess {
   bool can_batch_protects(size_t core) const { return control_->cores[core].pagemap_fd >= 0; }
   Fingerprint fingerprint() const;
   // For the one thread that tracks the guest's writes.
+  guest::SweptPages& swept_pages(size_t core) const { return control_->swept[core]; }
   guest::ProtectionQueue& protection_queue(size_t core) const {
     return control_->cores[core].protection;
   }
