@@ -11,6 +11,8 @@ namespace {
 // So that no mount can keep the loop from its clients.
 constexpr size_t kMaxMessagesAtOnce = 32;
 constexpr size_t kMaxFlushBytes = 128 << 10;
+// Far less than the silence for which the file server takes a mount's locks.
+constexpr Duration kVouchAfter = 100ms;
 
 Buffer addresses_in(const replica::Record& record) {
   std::string text = record.primary.address + '\0';
@@ -48,8 +50,21 @@ void MountGateway::take_hello(Tunnel& tunnel, Bytes message, Time now) const {
   if (tunnel.tell_at == Time::max()) tunnel.tell_at = now;
 }
 
+// The file server takes the locks of a mount that is silent, and so does its twin. But a primary
+// that doesn't hear its backup either may be the one at fault. So until the record says who is, it
+// repeats each mount's last sign of life.
+void MountGateway::vouch_if_deaf(Time now, const std::function<void(const wire::Packet&)>& take) {
+  if (now < std::max(partner_heard_at_, vouched_at_) + kVouchAfter) return;
+  vouched_at_ = now;
+  if (!told_ || !told_->backup || told_->primary.name != machine_) return;
+  for (const Tunnel& tunnel : tunnels_) {
+    if (const auto packet = wire::parse_packet(tunnel.sign_of_life)) take(*packet);
+  }
+}
+
 bool MountGateway::read(bool readable, Time now,
                         const std::function<void(const wire::Packet&)>& take) {
+  vouch_if_deaf(now, take);
   if (!std::exchange(has_more_, false) && !readable) return false;
   bool traffic = false;
   for (Tunnel& tunnel : tunnels_) {
@@ -64,7 +79,9 @@ bool MountGateway::read(bool readable, Time now,
       } else if (kind == tunnel::Kind::kSegment && wire::is_mount(tunnel.mount)) {
         const auto packet = wire::parse_packet(reader.rest());
         if (!packet || packet->segment.source != tunnel.mount) continue;
-        traffic |= packet->segment.destination_port != wire::kSignOfLifePort;
+        const bool is_sign = packet->segment.destination_port == wire::kSignOfLifePort;
+        if (is_sign) tunnel.sign_of_life.assign(packet->bytes.begin(), packet->bytes.end());
+        traffic |= !is_sign;
         take(*packet);
       }
     }

@@ -24,6 +24,8 @@ class MountGateway {
   // Says whether there were any segments, other than signs of life.
   bool read(bool readable, Time now, const std::function<void(const wire::Packet&)>& take);
 
+  void note_partner_heard(Time now) { partner_heard_at_ = now; }
+
   // It is dropped if its mount has no tunnel here, or has stopped reading.
   void send(const wire::Segment& segment);
   // `record` is what the replica knows, if anything.
@@ -39,9 +41,11 @@ class MountGateway {
     wire::Ipv4Address mount{};  // until its Hello, none
     bool is_astray = false;     // it is for another service
     bool awaits_room = false;
+    Buffer sign_of_life{};  // the last
   };
 
   void take_hello(Tunnel& tunnel, Bytes message, Time now) const;
+  void vouch_if_deaf(Time now, const std::function<void(const wire::Packet&)>& take);
   void watch(Tunnel& tunnel, int operation);
 
   const std::string machine_;
@@ -49,6 +53,8 @@ class MountGateway {
   const Descriptor epoll_;
   std::list<Tunnel> tunnels_;
   std::optional<replica::Record> told_;
+  Time partner_heard_at_{};
+  Time vouched_at_{};
   bool has_more_ = false;
   Buffer packet_;
 };
