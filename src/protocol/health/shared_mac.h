@@ -30,12 +30,20 @@ class SharedMac {
   // Many probes go unanswered, as when a switch limits the rate at which it floods.
   bool is_lossy() const;
 
+  // TCP discards a segment that both replicas pass on, but nothing discards such a datagram. So one
+  // is taken only by a replica that was the primary already when it arrived, and is never relayed.
+  void note_role(bool is_primary) {
+    primary_since_ = is_primary ? std::min(primary_since_, clocks_.now) : Time::max();
+  }
+  bool takes_datagram(Duration waited) const { return clocks_.now - waited > primary_since_; }
+
  private:
   FramePort& port_;
   const Settings& settings_;
   const Clocks& clocks_;
   Time probed_at_ = Time::min();
   Time heard_at_ = Time::min();
+  Time primary_since_ = Time::max();
   double unanswered_ = 0;  // lately, beyond the share that may be lost
   Buffer frame_;
 };

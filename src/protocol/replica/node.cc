@@ -105,6 +105,7 @@ void Node::change_role() {
       break;
   }
   replica_.inherited_link.reset();
+  replica_.health.shared_mac.note_role(*successor == RoleName::kPrimary);
   replica_.environment.hear_shared_mac(*successor != RoleName::kSpare);
   replica_.hands_on_table = false;
 }
@@ -235,6 +236,9 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
     auto packet = ingress_.take(frame->payload, checksum_trusted, replica_.clocks.now);
     if (!packet) return replica_.egress.answer_ping(frame->source, ingress_.echo_reply());
     replica_.health.gateway_probe.on_client_packet({frame->source, packet->segment.source});
+    if (is_shared && packet->segment.is_datagram() &&
+        !replica_.health.shared_mac.takes_datagram(waited))
+      return;
     has_backlog_ = waited > tuning::kMergeInputAt || (has_backlog_ && !wants_frames());
     if (!wants_frames()) [[unlikely]]
       return replica_.input_queue.merge(frame->source, *packet, replica_.clocks.now - waited);
@@ -304,6 +308,9 @@ void Node::on_message(Bytes bytes) {
   auto message = decode_message(bytes);
   if (!message && is_optional(bytes)) return;
   if (const auto* relay = message ? std::get_if<Relay>(&message->body) : nullptr) {
+    // This machine may have heard it too: see SharedMac::takes_datagram().
+    const auto packet = wire::parse_packet(relay->packet);
+    if (replica_.settings.shared_mac && packet && packet->segment.is_datagram()) return;
     replica_.input_queue.push(relay->next_hop, relay->packet, replica_.clocks.now);
     return;
   }
