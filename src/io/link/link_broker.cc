@@ -74,7 +74,8 @@ void LinkBroker::run() {
   std::list<LinkDial> dials;
   for (wakeup_.clear(); !stopping_; wakeup_.clear()) {
     Time now = Clock::now();
-    while (std::optional<TlsContext> renewed = renewals_.take()) context_ = std::move(*renewed);
+    while (std::optional<TlsContext> renewed = renewals_.take())
+      context_.take_up(std::move(*renewed));
     while (std::optional<DialRequest> request = requests_.take()) {
       if (std::cmp_less(std::ranges::count(dials, request->purpose, &LinkDial::purpose),
                         kMaxDials)) {

@@ -278,6 +278,27 @@ TEST_F(Revocation, ACertificateThatTheAuthoritysFileRevokesIsRefused) {
   EXPECT_THROW(TlsContext{leaked_}, Error);
 }
 
+TEST_F(Revocation, EndsTheLinksOfThatCertificateAndNoOthers) {  // bug 740
+  TlsContext context(listeners_);
+  const Descriptor listener = listen_on({kLoopback, 0});
+  auto connect = [&](const TlsContext& dialler) {
+    TlsStream near(dialler, connect_to(local_address(listener)), TlsStream::Side::kDialler);
+    TlsStream far(context, accept_from(listener), TlsStream::Side::kListener);
+    eventually([&] { return near.handshake(), far.handshake(); });
+    return std::pair(std::move(near), std::move(far));
+  };
+  auto [thiefs, to_thief] = connect(thief_);
+  auto [friends, to_friend] = connect(TlsContext(authority_.issue("e")));
+  revoke(leaked_, "-crldays 1");
+  context.take_up(TlsContext(listeners_));
+  const uint64_t sent = to_thief.sent_bytes();
+  to_thief.send({text_bytes("4111")});
+  to_thief.flush();
+  EXPECT_THAT(to_thief.broken_reason(), HasSubstr("revoked"));
+  EXPECT_EQ(to_thief.sent_bytes(), sent);
+  EXPECT_EQ(pass(to_friend, friends, "4111"), "4111");
+}
+
 TEST_F(Revocation, AListThatIsOutOfDateStillBarsThoseThatItNamesAndNoOthers) {
   revoke(leaked_, "-crl_lastupdate 20200101000000Z -crl_nextupdate 20200102000000Z");
   EXPECT_THAT(listeners_objection_to(thief_), HasSubstr("revoked"));

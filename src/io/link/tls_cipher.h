@@ -22,6 +22,7 @@ class TlsCipher {
   // Returns whether the handshake is over. The rest is for after that.
   bool handshake();
   Buffer peer_fingerprint() const;
+  bool is_peer_among(const Revocations& revoked) const { return revoked.name_peer_of(ssl_); }
 
   void encrypt(Bytes plain);
   void decrypt(ByteQueue& plain);  // takes all of from_peer()

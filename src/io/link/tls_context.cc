@@ -25,18 +25,22 @@ Digest digest_of(const X509* certificate) {
 
 // The authority's file may also hold lists of revoked certificates, which are believed for being
 // there. OpenSSL's own check would bar every backup once a list was missing or out of date.
-int refuse_if_revoked(int is_sound, X509_STORE_CTX* check) {
-  if (is_sound == 0) return 0;
-  X509* certificate = X509_STORE_CTX_get_current_cert(check);
+bool is_revoked(X509* certificate, const X509_STORE_CTX* check) {
   STACK_OF(X509_CRL)* lists = X509_STORE_CTX_get1_crls(check, X509_get_issuer_name(certificate));
-  bool is_revoked = false;
+  bool is_named = false;
   for (int index = 0; index < sk_X509_CRL_num(lists); ++index) {
     X509_REVOKED* entry = nullptr;
-    is_revoked |= X509_CRL_get0_by_cert(sk_X509_CRL_value(lists, index), &entry, certificate) == 1;
+    is_named |= X509_CRL_get0_by_cert(sk_X509_CRL_value(lists, index), &entry, certificate) == 1;
   }
   sk_X509_CRL_pop_free(lists, X509_CRL_free);
-  if (is_revoked) X509_STORE_CTX_set_error(check, X509_V_ERR_CERT_REVOKED);
-  return is_revoked ? 0 : 1;
+  return is_named;
+}
+
+int refuse_if_revoked(int is_sound, X509_STORE_CTX* check) {
+  if (is_sound == 0) return 0;
+  if (!is_revoked(X509_STORE_CTX_get_current_cert(check), check)) return 1;
+  X509_STORE_CTX_set_error(check, X509_V_ERR_CERT_REVOKED);
+  return 0;
 }
 
 // Peers would refuse it, and say why only in their own logs. Each machine both dials and listens.
@@ -71,6 +75,30 @@ std::string take_tls_error() {
   if (ERR_SYSTEM_ERROR(error)) return std::generic_category().message(ERR_GET_REASON(error));
   const char* reason = ERR_reason_error_string(error);
   return reason != nullptr ? reason : "OpenSSL gave no reason";
+}
+
+void Revocations::renew(std::shared_ptr<SSL_CTX> context) {
+  const std::lock_guard lock(mutex_);
+  context_ = std::move(context);
+  ++renewals_;
+}
+
+bool Revocations::name_peer_of(const SSL* connection) const {
+  const std::lock_guard lock(mutex_);
+  const std::unique_ptr<X509_STORE_CTX, void (*)(X509_STORE_CTX*)> check(X509_STORE_CTX_new(),
+                                                                         X509_STORE_CTX_free);
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context_.get()), nullptr, nullptr);
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(connection);
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    if (is_revoked(sk_X509_value(chain, index), check.get())) return true;
+  }
+  return false;
+}
+
+void TlsContext::take_up(TlsContext renewed) {
+  renewed.revocations_ = revocations_;
+  *this = std::move(renewed);
+  revocations_->renew(context_);
 }
 
 TlsContext::TlsContext(const config::Link& link)

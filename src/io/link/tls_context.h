@@ -2,7 +2,9 @@
 
 #include <openssl/types.h>
 
+#include <atomic>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -11,6 +13,20 @@
 
 namespace abreast::io {
 
+// The lists of revoked certificates that a context and its renewals last had. For any thread.
+class Revocations {
+ public:
+  void renew(std::shared_ptr<SSL_CTX> context);
+  uint64_t renewals() const { return renewals_.load(std::memory_order_relaxed); }
+  // Only after a renewal, and the connection's handshake.
+  bool name_peer_of(const SSL* connection) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<SSL_CTX> context_;
+  std::atomic<uint64_t> renewals_ = 0;
+};
+
 // What a machine shows to its peers and demands of them: TLS 1.3, and a certificate from the
 // configured authority at both ends. Streams made from it may outlive it.
 class TlsContext {
@@ -18,13 +34,18 @@ class TlsContext {
   // Throws Error if a file is unreadable, or the key or the authority doesn't fit the certificate.
   explicit TlsContext(const config::Link& link);
 
+  // Becomes `renewed`. Streams that were made before break if that revokes their peers.
+  void take_up(TlsContext renewed);
+  std::shared_ptr<const Revocations> revocations() const { return revocations_; }
+
   SSL_CTX* get() const { return context_.get(); }
   // Of the certificates in the authority's file, and of the one that vouches for this machine.
   const std::vector<Digest>& authorities() const { return authorities_; }
   const Digest& own_authority() const { return own_authority_; }
 
  private:
-  std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
+  std::shared_ptr<SSL_CTX> context_;
+  std::shared_ptr<Revocations> revocations_ = std::make_shared<Revocations>();
   std::vector<Digest> authorities_;
   Digest own_authority_{};
 };

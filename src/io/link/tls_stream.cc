@@ -20,7 +20,9 @@ constexpr size_t kChunkBytes = 256 << 10;
 
 struct TlsStream::State {
   State(const TlsContext& context, Descriptor connected, Side side)
-      : socket(std::move(connected)), cipher(context, side == Side::kDialler) {}
+      : socket(std::move(connected)),
+        cipher(context, side == Side::kDialler),
+        revocations(context.revocations()) {}
 
   void fail(const std::string& reason) {
     if (broken_reason.empty()) broken_reason = reason;
@@ -28,6 +30,14 @@ struct TlsStream::State {
 
   void fail_unless_blocked() {
     if (errno != EAGAIN && errno != EINTR) fail(std::generic_category().message(errno));
+  }
+
+  void heed_revocations() {
+    if (!established || revocations->renewals() == renewals_heeded) return;
+    renewals_heeded = revocations->renewals();
+    if (!cipher.is_peer_among(*revocations)) return;
+    fail("the peer's certificate has been revoked");
+    unreadable = true;
   }
 
   // Returns how many bytes came.
@@ -68,6 +78,8 @@ struct TlsStream::State {
 
   Descriptor socket;
   TlsCipher cipher;
+  std::shared_ptr<const Revocations> revocations;
+  uint64_t renewals_heeded = revocations->renewals();
   ByteQueue outgoing;  // plain
   ByteQueue incoming;  // plain
   bool established = false;
@@ -102,6 +114,7 @@ void TlsStream::send(std::initializer_list<Bytes> parts) {
 
 void TlsStream::flush(size_t max_bytes) {
   State& state = *state_;
+  state.heed_revocations();
   while (!broken() && state.write_socket() && state.established) {
     size_t count = std::min({state.outgoing.size(), kChunkBytes, max_bytes});
     if (count == 0) return;
@@ -126,6 +139,7 @@ std::optional<Bytes> TlsStream::receive() {
   State& state = *state_;
   if (std::optional<Bytes> message = state.next_message()) return message;
   if (std::exchange(state.just_emptied, false)) return std::nullopt;
+  state.heed_revocations();
   if (!state.established || state.unreadable) return std::nullopt;
 
   // The handshake's last read may have brought more than the handshake.

@@ -20,7 +20,7 @@ class MountTunnels {
   MountTunnels(TlsContext context, std::string own_link, const tunnel::Hello& hello)
       : context_(std::move(context)), own_link_(std::move(own_link)), hello_(hello) {}
 
-  void take_up(TlsContext context) { context_ = std::move(context); }
+  void take_up(TlsContext context) { context_.take_up(std::move(context)); }
   // The machines that the arbiter's record names.
   void suggest(Addresses addresses) { suggested_ = std::move(addresses); }
   void hang_up();
