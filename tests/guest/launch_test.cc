@@ -55,6 +55,7 @@ TEST(Launch, RefusesGoWhereTheVdsoIsSealed) {
     // It can be sealed only as a whole, and its size depends on the kernel.
     for (size_t pages = 1; syscall(kMseal, getauxval(AT_SYSINFO_EHDR), pages * 4096, 0) != 0;)
       if (++pages > 16) _exit(2);
+    if (advice_on_vdso().empty()) _exit(3);  // bug 742
     open_program("env");
     try {
       open_program("etcd");

@@ -10,6 +10,7 @@
 #include "cli/doctor/trial.h"
 #include "io/dirty/fault_log.h"
 #include "io/dirty/write_protection.h"
+#include "io/launch/program.h"
 #include "io/packet/interface.h"
 
 namespace abreast::doctor {
@@ -119,6 +120,8 @@ void check_machine(const Plan& plan, Report& report) {
   report.machine.push_back(try_out("packets", "A packet socket can be opened.", Grade::kObstacle,
                                    "Run as root, or with the service's capabilities.",
                                    io::open_packet_socket));
+  if (const std::string advice = launch::advice_on_vdso(); !advice.empty())
+    report.machine.push_back({"clocks", Grade::kWarning, "Not all can be redirected.", advice});
   check_resources(plan, report.machine);
   check_slow_start(report.machine);
 }

@@ -17,6 +17,7 @@
 #include "daemon/loop/stray_signals.h"
 #include "daemon/loop/work_meter.h"
 #include "io/launch/polling_governor.h"
+#include "io/launch/program.h"
 #include "io/log/process_log.h"
 #include "protocol/flow/tuning.h"
 
@@ -72,7 +73,8 @@ void Loop::run() {
 
     // In this order, no ack tells of a joiner's install without its guest's verdict on the files.
     bool traffic = read_guest(now);
-    link.deliver_messages(Channel::kControl, ready(kControl), node_);
+    if (link.deliver_messages(Channel::kControl, ready(kControl), node_))
+      link.mounts().note_partner_heard(now);
     traffic |= link.deliver_messages(Channel::kStream, ready(kStream), node_);
     read_mailboxes();
     if (stop.received()) node_.leave();
@@ -345,6 +347,8 @@ Loop::Answer Loop::describe(bool with_histograms) {
           updates = environment_.origin().updates()]() mutable {
     std::ranges::copy(on_files(), std::back_inserter(machine.advice));
     std::ranges::copy(advice_on_mounts(volumes), std::back_inserter(machine.advice));
+    if (std::string advice = launch::advice_on_vdso(); !advice.empty())
+      machine.advice.push_back(std::move(advice));
     machine.outdated_files = updates->replaced().size();
     machine.machine_memory = config::machine_memory();
     return (with_histograms ? admin::measures_json : admin::status_json)(status, machine);

@@ -106,6 +106,13 @@ Descriptor open_file(const std::string& path, const std::string& description) {
 
 }  // namespace
 
+std::string advice_on_vdso() {
+  if (!is_vdso_sealed()) return "";
+  return "Linux has sealed the vDSO, so a library that looks it up by itself gets this machine's "
+         "clocks, which jump at a failover. Use a kernel that is built without "
+         "CONFIG_MSEAL_SYSTEM_MAPPINGS.";
+}
+
 Descriptor open_program(const std::string& name) {
   std::string path = search_path(name);
   std::string description = "guest's program " + path;

@@ -11,6 +11,9 @@ namespace abreast::launch {
 // One in Go also needs libc, and a vDSO that can be changed.
 Descriptor open_program(const std::string& name);
 
+// A sentence if a library could read this machine's clocks in the vDSO, and else empty.
+std::string advice_on_vdso();
+
 // Throws Error unless `path` is the guest runtime. The loader only warns about a library that it
 // can't preload, and would run the server on the kernel's sockets.
 Descriptor open_runtime(const std::string& path);
