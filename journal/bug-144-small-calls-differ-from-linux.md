@@ -6,9 +6,16 @@
 
 **The fix.** The walk says whether the last link's target had one.
 
-**Open, and not tried.** Stores through a shared mapping change the file's time only when it is unmapped, and then overwrite one that `utimes` has set since. `/dev/stdout` leads to the log even after `dup2`. Two sockets can bind one loopback port.
-`FIONREAD` on a pipe's writing end gives 0. A new folder doesn't inherit the setgid bit. `epoll` accepts `/dev/null`. `InAFolder.SomeSmallCallsDoAsOnLinux` is expected to fail.
+**The others** were mended later.
 
-**The test.** `check_links_to_folders` in `tests/guest/file_checks.cc`.
+| difference | now |
+|---|---|
+| `/dev/stdout` led to the log even after `dup2`. | It opens whatever the descriptor is. |
+| Stores through a shared mapping changed the file's time only when it was unmapped. | `msync` changes it too, which is all that POSIX asks. It does so even if nothing was stored, since to find that out would take a comparison of the whole mapping. |
+| They then overwrote a time that `utimes` had set since. | That call first takes them into the file. |
+| `FIONREAD` on a pipe's writing end gave 0, and `epoll` accepted `/dev/null`. | As on Linux. |
+| Two sockets could bind one loopback port, and a new folder didn't inherit the setgid bit. | Other changes had mended both. |
+
+**The tests.** `check_links_to_folders` in `tests/guest/file_checks.cc`, and [small_differences.cc](../tests/guest/small_differences.cc), in a guest and on Linux.
 
 Found by: testers of this round.

@@ -54,7 +54,7 @@ That was one lap of the page tables, or one of the comparison if a batched prote
 
 A scan after the pause was considered. It would spare the guest, but not the clients, whose answers wait for the checkpoint either way. And a page that it found would have no known contents at the cut, so the protocol would need a way to take a checkpoint back.
 
-**Its cost** is that scan in each pause, which grows with the guest's size and its cores. `tracking_cost` prints it as `cut_us`: COST
+**Its cost** is that scan in each pause, which grows with the guest's size and its cores. `tracking_cost` prints it as `cut_us`: 0.47 ms for 1 GiB on one core of a busy machine, where the patrol took 1.7.
 
 **What is left.** A write that lifts no protection, as one to the image's file or to the runtime's own noted pages, is found only by the comparison. It hides none of the server's writes.
 

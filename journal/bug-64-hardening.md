@@ -5,8 +5,8 @@
 
 **Cause.** Debian's compiler turns neither protection on by itself, and the package is built without `dpkg-buildflags`. A certificate is usually public.
 
-**Fix.** Every library of `abreast`'s is built with stack protectors, stack clash protection and `_FORTIFY_SOURCE`. The guest runtime still has none, since a canary
-would change under a parked guest. Only its owner can read `ca.pem`. A list of revocations in the link's authority's file is heeded, where it used to be ignored.
+**Fix.** Every library of `abreast`'s is built with stack protectors, stack clash protection and `_FORTIFY_SOURCE`. A canary of the runtime's
+would change under a parked guest, so only its TCP, UDP and file server have one, with fortified calls. [That canary](../src/guest/core/canary.h) is in the image, and none of that code is on a machine's own stack at a cut. Only its owner can read `ca.pem`. A list of revocations in the link's authority's file is heeded, where it used to be ignored.
 Only the certificates that it names are refused: a list that is missing or out of date bars nobody, or it would one day keep every backup out.
 
 **Open.**

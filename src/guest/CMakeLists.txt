@@ -11,7 +11,7 @@ list(JOIN names ";\n" names)
 file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names};\n")
 
 add_library(abreast-guest SHARED
-  start.cc core/allowance.cc core/chance.cc
+  start.cc core/allowance.cc core/canary.cc core/chance.cc
   core/chunk_queue.cc core/clock.cc core/code_copies.cc core/cores.cc core/entropy.cc core/entry.S
   core/code_patches.cc core/patching.cc
   core/fingerprint.cc core/heap.cc core/identity.cc
@@ -53,10 +53,16 @@ set_source_files_properties(interface.cc PROPERTIES COMPILE_DEFINITIONS GUEST_IN
 target_link_libraries(abreast-guest PRIVATE base ${SODIUM_ARCHIVE})
 set_target_properties(abreast-guest PROPERTIES LINK_DEPENDS ${exports})
 # The runtime starts before libc does and moves the process's memory, which no sanitizer survives.
-# A stack canary would change under a parked guest when its image is replaced.
 target_compile_options(abreast-guest PRIVATE
   -fno-sanitize=all -fno-stack-protector -fvisibility=hidden
   "$<$<COMPILE_LANGUAGE:CXX>:-fno-exceptions;-fno-rtti;-fno-threadsafe-statics>")
+# A canary changes under a parked guest when its image is replaced, so only the code that reads
+# strangers' bytes has one: see core/canary.h.
+get_target_property(exposed abreast-guest SOURCES)
+list(FILTER exposed INCLUDE REGEX "^(tcp/|network/|file_server/|core/chunk_queue)")
+set_property(SOURCE ${exposed} APPEND PROPERTY COMPILE_OPTIONS
+  -fstack-protector-strong -mstack-protector-guard=global
+  -U_FORTIFY_SOURCE $<$<CONFIG:Release>:-D_FORTIFY_SOURCE=2>)
 target_link_options(abreast-guest PRIVATE
   -fno-sanitize=all -static-libstdc++ -static-libgcc
   LINKER:--as-needed,-z,initfirst,-z,now,-z,defs,--exclude-libs,ALL

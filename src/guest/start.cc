@@ -6,6 +6,7 @@
 #include "guest/calls/memory.h"
 #include "guest/calls/time.h"
 #include "guest/core/allowance.h"
+#include "guest/core/canary.h"
 #include "guest/core/cores.h"
 #include "guest/core/gauges.h"
 #include "guest/core/identity.h"
@@ -65,6 +66,7 @@ void prepare_core() {
 }
 
 void start_empty() {
+  choose_canary();
   tcp::only_stack().start();
   volumes::fill(succession::inherit);
   found_filesystem();

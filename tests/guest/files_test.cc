@@ -1421,9 +1421,7 @@ TEST_F(InAFolder, InotifyTellsOfAVolumeAsOnLinuxAndRefusesTheMachinesFiles) {
 
 TEST_F(InAFolder, SomeSmallCallsDoAsOnLinux) {
   Driver guest(in_volume({"small_differences"}));
-  const std::string end = guest.run_to_exit();
-  EXPECT_THAT(end, testing::AnyOf("exited with status 0", "exited with status 3"));
-  support::known_bug(144, [&] { EXPECT_EQ(end, "exited with status 0") << guest.log(); });
+  EXPECT_EQ(guest.run_to_exit(), "exited with status 0") << guest.log();
   EXPECT_EQ(run_bare("small_differences"), 0);
 }
 

@@ -38,6 +38,18 @@ TEST_F(RealClient, ThatIsIdleIsSentNothingWhateverFailsAndHoweverLongItWaits) {
   EXPECT_EQ(client.ask("peers"), "2\n");
 }
 
+TEST_F(RealClient, IsToldOfAWindowThatReopenedJustBeforeALongOutage) {  // bug 681
+  Client uploader(guest, 2);
+  uploader.connect();
+  uploader.send(std::string(60000, 'x'));
+  guest.run();
+  guest.skip(10s);
+  const auto packets = guest.run(kFailure).packets;
+  ASSERT_THAT(packets, testing::Not(IsEmpty()));
+  EXPECT_FALSE(packets.back().quiet());
+  EXPECT_GT(packets.back().segment.window, 60000);
+}
+
 TEST_F(RealClient, IsNotResetByWhatANatAnswersToAQuestion) {
   EXPECT_THAT(closed_by_reset(client, -2), IsEmpty());
   client.send("stream\n", wire::kAck | wire::kFin);

@@ -1,8 +1,13 @@
 """A state that clients may have seen overtaken comes back only as rule 17 allows."""
 
 
+import contextlib
+import ssl
+import subprocess
 import time
+from pathlib import Path
 
+from lab.gateways import Example, Site
 from lab.single_faults import wait_steady
 from support.faults import FaultTest
 
@@ -15,6 +20,23 @@ def serve(connection):
 listener = socket.create_server(("", 7000))
 while True:
     threading.Thread(target=serve, args=(listener.accept()[0],)).start()
+"""
+JAVA_SERVER = """
+class Drawing {
+    public static void main(String[] words) throws Exception {
+        var generator = new java.security.SecureRandom();
+        for (var listener = new java.net.ServerSocket(7000);;) {
+            var client = listener.accept();
+            new Thread(() -> {
+                try (client) {
+                    while (client.getInputStream().read() >= 0)
+                        client.getOutputStream().write((generator.nextLong() + " " + generator.nextLong()).getBytes());
+                } catch (java.io.IOException reset) {
+                }
+            }).start();
+        }
+    }
+}
 """
 
 
@@ -30,18 +52,27 @@ def draw(connection, times=1):
     return drawn
 
 
+def secrets_of_handshake(connection):
+    """The random and the X25519 key share of the server's hello."""
+    hello, context = ssl.MemoryBIO(), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.set_ecdh_curve("X25519")
+    with contextlib.suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), hello).do_handshake()
+    connection.sendall(hello.read())
+    answer = connection.makefile("rb")
+    record = answer.read(int.from_bytes(answer.read(5)[3:]))
+    return {record[6:38], record.split(bytes.fromhex("00330024001d0020"))[1][:32]}
+
+
 class Revival(FaultTest):
-    def leave_behind(self, stale):
-        """The other replica goes on, and is then lost together with the record."""
-        lab = self.start_lab(guest=["/usr/bin/python3", "-c", SERVER])
-        busy, idle = self.connect(lab, port=7000), self.connect(lab, port=7000)
-        drawn = draw(busy) | draw(idle)
+    def revive(self, lab, stale, go_on):
+        """The other replica goes on, and is then lost together with the record. Gives what `go_on` gave."""
         wait_steady(lab)
         before = lab.status()
         machine = before[stale]
         lab.fault(f"pause {machine}")
         survivor = lab.wait_new_epoch(before)["primary"]
-        drawn |= draw(busy, 20)
+        drawn = go_on()
         for words in (f"kill {survivor}", "wipe arbiter", "resume"):
             lab.fault(words)
         lab.wait_for("the note", lambda now: "restore-record" in now["machines"][machine]["note"])
@@ -55,6 +86,13 @@ class Revival(FaultTest):
 
         self.assert_succeeds(lab.abreast(machine, "restore-record", "--revive", "--yes"))
         lab.wait_for("service", lambda now: now["serving"])
+        return drawn
+
+    def leave_behind(self, stale, guest=("/usr/bin/python3", "-c", SERVER)):
+        lab = self.start_lab(guest=list(guest))
+        busy, idle = self.connect(lab, port=7000), self.connect(lab, port=7000)
+        drawn = draw(busy) | draw(idle)
+        drawn |= self.revive(lab, stale, lambda: draw(busy, 20))
         self.assertRaises(ConnectionResetError, idle.recv, 1)
         self.assertRaises(ConnectionResetError, draw, busy)
         fresh = self.connect(lab, port=7000)
@@ -68,3 +106,19 @@ class Revival(FaultTest):
 
     def test_a_stale_primary(self):
         self.leave_behind("primary")
+
+    def test_the_generator_of_javas_tls_repeats_nothing(self):
+        with Example("java", "java") as example:
+            Path(example.file("Drawing.java")).write_text(JAVA_SERVER)
+            subprocess.run(["javac", example.file("Drawing.java")], check=True)
+            self.leave_behind("backup", ["/usr/bin/java", "-Xmx64m", "-cp", str(example.path), "Drawing"])
+
+    def test_nginx_repeats_no_random_and_no_key_share(self):
+        site = self.enterContext(Site())
+        lab = self.start_lab(guest=site.command, set=site.settings)
+
+        def shake_hands():
+            return set().union(*(secrets_of_handshake(self.connect(lab, port=443)) for _ in range(10)))
+
+        drawn = shake_hands() | self.revive(lab, "backup", shake_hands)
+        self.assertEqual(len(drawn | shake_hands()), 60)

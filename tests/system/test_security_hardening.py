@@ -3,14 +3,16 @@
 import base64
 import contextlib
 import json
+import re
 import socket
 import struct
+import subprocess
 from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from lab import arbiter
-from lab.layout import MEMBERS, SERVICE_ADDRESS, built
+from lab.layout import MEMBERS, ROOT, SERVICE_ADDRESS, built
 from lab.routed import UNDERLAY
 from support import SystemTest
 
@@ -22,6 +24,17 @@ class Hardening(SystemTest):
         program = Path(built("abreast")).read_bytes()
         for name in (b"__stack_chk_fail\0", b"__memcpy_chk\0"):
             self.assertTrue(name in program, name)
+
+    def test_the_runtimes_tcp_has_a_stack_protector(self):
+        code = subprocess.check_output(["objdump", "-dC", "--no-show-raw-insn", built("libabreast-guest.so")], text=True)
+        guarded = [each.split("\n")[0] for each in code.split("\n\n") if "<__stack_chk_guard>" in each]
+        self.assertGreater(sum("tcp::" in each for each in guarded), 10, guarded)
+
+    def test_the_unit_that_parses_frames_has_no_capability_that_leads_to_root(self):
+        unit = Path(ROOT, "packaging/debian/abreast.service").read_text()
+        granted = set(re.search("^AmbientCapabilities=(.*)", unit, re.MULTILINE)[1].split())
+        with self.known_bug(743):
+            self.assertFalse(granted & {"CAP_SYS_ADMIN", "CAP_SETUID", "CAP_SYS_PTRACE"})
 
     def test_each_service_has_addresses_of_its_own(self):
         def libc_of(lab):

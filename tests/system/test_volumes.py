@@ -1,6 +1,7 @@
 """Each path has one owner: what a server gets with a volume, and what its operator is told without."""
 
 import contextlib
+import fcntl
 import json
 import os
 import shutil
@@ -15,6 +16,23 @@ from lab.layout import built
 from support import obliging
 from support.obliging import ask
 from support.servers import ServerTest
+
+# As SQLite does, while the server maps other memory too.
+GROWING = """
+import ctypes, mmap
+file, expected, others, moves = os.open("table", os.O_RDWR | os.O_CREAT), b"x" * (1 << 20), [], 0
+os.write(file, expected)
+table = mmap.mmap(file, 0)
+address = lambda: ctypes.addressof(ctypes.c_char.from_buffer(table))
+for count in range(50):
+    os.write(file, bytes([count]) * 5000)
+    before = address()
+    table.resize(len(table) + 5000)
+    moves += address() != before
+    table[-1] = 255
+    expected += bytes([count] * 4999 + [255])
+    others.append(mmap.mmap(-1, 8192))
+"""
 
 
 def abreast(*words):
@@ -96,6 +114,15 @@ class WithoutAVolume(FolderTest):
         change("insert into blocked values (4222)")
         self.assertEqual(ask(client, query), [(4111,), (4222,)])
 
+    def test_a_lock_that_another_program_holds_is_not_given_to_the_server(self):
+        self.deploy("cards.db", "half a commit")
+        client = self.connect(self.start_server(obliging.COMMAND, storage=None))
+        fcntl.lockf(self.enterContext(open(self.data / "cards.db", "a")), fcntl.LOCK_EX)
+        got = ask(client, f"__import__('fcntl').lockf(open('{self.data}/cards.db'), {fcntl.LOCK_SH | fcntl.LOCK_NB})")
+        self.assertIn(got, (None, "EAGAIN", "ENOLCK"))
+        with self.known_bug(741):
+            self.assertIsNotNone(got)
+
     def test_a_job_cannot_be_removed_and_the_servers_own_file_outlasts_a_failover(self):
         self.deploy("job", "pay")
         lab = self.start_server(obliging.COMMAND, verify=True)
@@ -141,6 +168,20 @@ class WithAVolume(FolderTest):
         found = f"os.listdir('{self.data}'), open('{self.data}/balance').read(), open('{other}/pid').read()"
         self.assertEqual(ask(client, found), (["balance"], "100", "2"))
         self.assertEqual(ask(client, f"open('{other}/users').read()"), "ESTALE")
+
+    def test_a_mapping_that_follows_its_growing_file_is_seldom_copied(self):  # bug 678
+        lab = self.start_server(obliging.COMMAND, storage=None, set=[self.volume, f"guest.folder={self.data}"])
+        client = self.connect(lab, timeout_s=30)
+        self.assertIsNone(ask(client, f"exec({GROWING!r}, globals())"))
+        self.assertLessEqual(ask(client, "moves"), 2)
+        self.assertIs(ask(client, "table[:] == os.pread(file, 1 << 30, 0) == expected"), True)
+        self.assertIs(ask(client, "table.close() or os.pread(file, 1 << 30, 0) == expected"), True)
+
+    def test_a_hole_that_cannot_be_punched_is_named(self):  # bug 683
+        lab = self.start_server(obliging.COMMAND, storage=None, set=[self.volume])
+        punch = f"__import__('ctypes').CDLL(None).fallocate(os.open('{self.data}/x', os.O_RDWR | os.O_CREAT), 3, 0, 1)"
+        self.assertEqual(ask(self.connect(lab), punch), -1)
+        lab.wait_for("its name", lambda status: "fallocate" in json.dumps(status["refused_calls"]))
 
     def test_create_says_what_it_starts_from(self):
         self.deploy("cards", "x" * 5000)

@@ -126,7 +126,16 @@ bool is_only_a_hint(int advice) {
          (advice >= MADV_DONTFORK && advice <= MADV_POPULATE_WRITE);
 }
 
-// By making a larger one elsewhere.
+// Where a mapping that has had to move is likely to find room the next time. Later mappings take
+// the lowest free addresses, so there are as many before it as behind it. Gives 0 for anywhere.
+uintptr_t place_with_room_to_grow(size_t bytes) {
+  const uintptr_t first = bytes < kImageBytes ? window::take(3 * bytes) : 0;
+  if (first == 0) return 0;
+  window::give_back(first, 3 * bytes);
+  return first + bytes;
+}
+
+// Fills only the new part if the addresses behind it are free, and else a whole one elsewhere.
 long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
   auto range = find_repeatable_mapping(address, bytes);
   if (!range) {
@@ -135,19 +144,25 @@ long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int fl
         "shared memory of no file can't grow, nor a private and writable mapping of a file",
         ENOMEM);
   }
-  if (flags != MREMAP_MAYMOVE) return -ENOMEM;
-  size_t needed = range->file->stored_bytes(range->offset, new_bytes);
+  const bool stays = window::is_free(address + bytes, new_bytes - bytes);
+  if (!stays && flags != MREMAP_MAYMOVE) return -ENOMEM;
+  const size_t added = stays ? new_bytes - bytes : new_bytes;
+  if (stays) range->offset = range->end_offset();
+  size_t needed = range->file->stored_bytes(range->offset, added);
   if (long failure = commit("mremap", needed, false)) return failure;
   const HeldNode file(&range->file->hold());
-  long moved = map_anywhere("mremap", 0, new_bytes);
-  if (moved < 0) return moved;
-  range->begin = moved;
-  range->end = moved + new_bytes;
+  const long begin =
+      map_anywhere("mremap", stays ? address + bytes : place_with_room_to_grow(added), added);
+  if (begin < 0) return begin;
+  range->begin = begin;
+  range->end = begin + added;
   *backed += Stretch(range->begin, range->end);
-  if (long failure = map_file(*range, false)) return sys_munmap(moved, new_bytes), failure;
-  sys_munmap(address, bytes);
-  protect_memory(moved, new_bytes, range->protection);
-  return moved;
+  if (long failure = map_file(*range, false)) return sys_munmap(begin, added), failure;
+  if (!stays) sys_munmap(address, bytes);
+  protect_memory(begin, added, range->protection);
+  if (!stays) return begin;
+  join_mappings_at(begin);
+  return address;
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "guest/core/kernel.h"
 #include "guest/core/resource_limits.h"
 #include "guest/core/window.h"
+#include "guest/filesystem/file_mappings.h"
 
 namespace abreast::guest {
 namespace {
@@ -40,6 +41,7 @@ long sys_msync(uintptr_t address, size_t bytes, int flags) {
       (flags & (MS_ASYNC | MS_SYNC)) == (MS_ASYNC | MS_SYNC)) {
     return -EINVAL;
   }
+  note_stores_to_files(address, bytes);
   return check_mapped(address, bytes);
 }
 

@@ -59,7 +59,9 @@ struct Pipe final : File {
     return is_readable(first.data()) ? end.write(buffers) : -EFAULT;
   }
   uint32_t readiness() override { return end.readiness(); }
-  size_t unread_bytes() const override { return end.unread_bytes(); }
+  size_t unread_bytes() const override {
+    return may_read() ? end.unread_bytes() : end.unread_by_peer();
+  }
   long describe(struct stat& status) override {
     File::describe(status);
     status.st_ino = number;

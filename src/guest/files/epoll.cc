@@ -209,7 +209,7 @@ long sys_epoll_ctl(int epoll_fd, int operation, int fd, const epoll_event* event
   if (file == nullptr) return -EBADF;
   if (epoll == nullptr || epoll == file) return wrong_file(epoll_fd, EINVAL);
   if (operation < EPOLL_CTL_ADD || operation > EPOLL_CTL_MOD) return -EINVAL;
-  if (file->kind == File::Kind::kStored) return -EPERM;
+  if (file->kind == File::Kind::kStored || !file->can_be_watched()) return -EPERM;
   if (operation != EPOLL_CTL_DEL) {
     touch_for_reading({reinterpret_cast<const uint8_t*>(event), sizeof *event});
   }

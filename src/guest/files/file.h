@@ -101,6 +101,8 @@ class File : public Leasable, public heap::Allocated {
   virtual bool keeps_peek_waiting(size_t /*bytes*/) { return false; }
   // For what is no StoredFile: whether lseek() gives 0, and not ESPIPE.
   virtual bool ignores_seeks() const { return false; }
+  // For what is no StoredFile: whether epoll takes it.
+  virtual bool can_be_watched() const { return true; }
   virtual long describe(struct stat& status);
   // How long a blocking read or write may wait; 0 for ever.
   virtual int64_t timeout_ns(bool /*writing*/) const { return 0; }

@@ -31,6 +31,7 @@ class PipeEnd {
   long write(Buffers& buffers);
   uint32_t readiness();
   size_t unread_bytes() const { return unread_.size(); }
+  size_t unread_by_peer() const { return peer_ != nullptr ? peer_->unread_bytes() : 0; }
 
  private:
   // Under pressure a pipe holds one page, as in Linux.

@@ -50,6 +50,13 @@ long change_attributes(const char* call, int folder_fd, const char* path, int fl
                          place.is_folder() ? place.path.view() : folder_of(place.path.view()));
   }
   if (failure != 0) return failure;
+  // Or earlier stores would overwrite the new time as their mapping goes.
+  if (std::memcmp(&changed.st_mtim, &place.status.st_mtim, sizeof changed.st_mtim) != 0) {
+    place.node->mappings().visit_while([&](const Mapping& mapping) {
+      if (mapping.holds_bytes()) place.node->take_back(mapping);
+      return true;
+    });
+  }
   change(place.node->attributes());
   place.node->note_change();
   inotify::tell(*place.node, IN_ATTRIB);

@@ -47,6 +47,7 @@ class Device final : public File {
   }
 
   bool ignores_seeks() const override { return type_ != kLog; }
+  bool can_be_watched() const override { return type_ != kNull && type_ != kZero; }
 
   long describe(struct stat& status) override {
     // libc writes each line at once to what looks like a terminal, so none is lost in a crash.
@@ -68,13 +69,11 @@ struct NamedDevice {
 constexpr auto kDevices = std::to_array<NamedDevice>({{"/dev/null", Device::kNull},
                                                       {"/dev/zero", Device::kZero},
                                                       {"/dev/random", Device::kRandom},
-                                                      {"/dev/urandom", Device::kRandom},
-                                                      {"/dev/stdin", Device::kNull},
-                                                      {"/dev/stdout", Device::kLog},
-                                                      {"/dev/stderr", Device::kLog},
-                                                      {"/proc/self/fd/0", Device::kNull},
-                                                      {"/proc/self/fd/1", Device::kLog},
-                                                      {"/proc/self/fd/2", Device::kLog}});
+                                                      {"/dev/urandom", Device::kRandom}});
+
+constexpr auto kStandardStreams =
+    std::to_array<std::string_view>({"/dev/stdin", "/dev/stdout", "/dev/stderr", "/proc/self/fd/0",
+                                     "/proc/self/fd/1", "/proc/self/fd/2"});
 
 const NamedDevice* find_device(std::string_view path) {
   return std::ranges::find(kDevices, path, &NamedDevice::path);
@@ -119,7 +118,15 @@ bool report_limits(Node& report) {
 
 }  // namespace
 
-bool is_device(std::string_view path) { return find_device(path) != kDevices.end(); }
+std::optional<int> standard_stream_at(std::string_view path) {
+  const auto* found = std::ranges::find(kStandardStreams, path);
+  if (found == kStandardStreams.end()) return std::nullopt;
+  return (found - kStandardStreams.begin()) % (STDERR_FILENO + 1);
+}
+
+bool is_device(std::string_view path) {
+  return find_device(path) != kDevices.end() || standard_stream_at(path);
+}
 
 File* open_device(std::string_view path) { return new Device(find_device(path)->type); }
 

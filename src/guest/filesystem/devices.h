@@ -1,6 +1,7 @@
 // The parts of /dev and /proc that the runtime plays itself.
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "guest/files/file.h"
@@ -9,6 +10,9 @@
 namespace abreast::guest {
 
 bool is_device(std::string_view path);
+// The descriptor that a device such as /dev/stdout stands for.
+std::optional<int> standard_stream_at(std::string_view path);
+// For any other device.
 File* open_device(std::string_view path);
 
 // Descriptor 0 is empty; 1 and 2 go to the host's log.

@@ -215,6 +215,30 @@ std::optional<MappedRange> find_repeatable_mapping(uintptr_t address, size_t byt
   return whole.end == address + bytes ? std::optional(whole) : std::nullopt;
 }
 
+void join_mappings_at(uintptr_t address) {
+  Mapping* lower = mapping_at(address - 1);
+  Mapping* upper = mapping_at(address);
+  auto nature = [](const Mapping& each) {
+    return std::tuple(each.file, each.offset_of(0), each.protection, each.shared, each.may_write,
+                      each.aliased, each.watched);
+  };
+  if (lower == nullptr || upper == nullptr || lower == upper || nature(*lower) != nature(*upper))
+    return;
+  upper->begin = lower->begin;
+  upper->offset = lower->offset;
+  upper->was_writable |= lower->was_writable;
+  by_address->erase(by_address->iterator_to(*lower));
+  delete lower;
+  upper->file->release();
+}
+
+void note_stores_to_files(uintptr_t address, size_t bytes) {
+  for (auto each = by_address->upper_bound(address);
+       each != by_address->end() && each->begin < address + bytes; ++each) {
+    if (each->holds_bytes()) each->file->note_write();
+  }
+}
+
 long map_file(const MappedRange& range, bool may_pause) {
   aliases::settle(*range.file);
   auto& mapping = *new Mapping;

@@ -13,6 +13,11 @@ Mapping* mapping_at(uintptr_t address);
 bool maps_files(uintptr_t address, size_t bytes);
 // The stretch as one mapping, if another made like it would have the same bytes.
 std::optional<MappedRange> find_repeatable_mapping(uintptr_t address, size_t bytes);
+// Makes one of a mapping and its continuation, which begins there.
+void join_mappings_at(uintptr_t address);
+// For msync(). Which pages were stored to is not known, so each file that may have been changed
+// counts as written.
+void note_stores_to_files(uintptr_t address, size_t bytes);
 
 // For a store that has faulted. If it was only the first to a page of a watched mapping, makes that
 // an own page, and returns true. It may interrupt the runtime.

@@ -89,6 +89,20 @@ long open_regular(Place& place, int flags, mode_t mode) {
   return open_regular_file(*place.node, flags);
 }
 
+// A file in the image is opened afresh, as on Linux. Anything else gets one more descriptor.
+long open_standard_stream(int fd, Place& place, int flags) {
+  File* file = find_file(fd);
+  if (file == nullptr) return -ENOENT;
+  if (file->kind == File::Kind::kSocket) return -ENXIO;
+  auto* stored = find_file_of<StoredFile>(fd);
+  if (stored == nullptr || stored->node().is_folder() || stored->node().is_on_disk())
+    return install(file, flags & O_CLOEXEC);
+  place.holder = Place::kImage;
+  place.node = &stored->node();
+  place.node->describe(place.status);
+  return open_regular(place, flags, 0);
+}
+
 }  // namespace
 
 void start_filesystem() {
@@ -160,6 +174,8 @@ long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
   }
   if ((flags & O_DIRECTORY) != 0) return -ENOTDIR;
   if (S_ISLNK(place.status.st_mode)) return -ELOOP;
+  if (const auto fd = standard_stream_at(place.path.view()))
+    return open_standard_stream(*fd, place, flags);
   if (place.holder == Place::kDevice) return install(open_device(place.path.view()), flags);
   if (S_ISREG(place.status.st_mode)) return open_regular(place, flags, 0);
   return refuse("open", "a device or a named pipe can't be checkpointed", EPERM);

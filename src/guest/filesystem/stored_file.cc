@@ -284,7 +284,8 @@ long sys_ftruncate(int fd, int64_t bytes) {
 long sys_fallocate(int fd, int mode, int64_t offset, int64_t bytes) {
   auto* file = find_file_of<StoredFile>(fd);
   if (file == nullptr || !file->may_write()) return -EBADF;
-  if (mode != 0) return -EOPNOTSUPP;
+  if (mode != 0)
+    return refuse("fallocate", "it can neither punch holes nor keep a file's size", EOPNOTSUPP);
   int64_t end = 0;
   if (offset < 0 || bytes <= 0 || __builtin_add_overflow(offset, bytes, &end)) return -EINVAL;
   Turn::await(*file);

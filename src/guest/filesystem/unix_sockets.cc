@@ -1,5 +1,7 @@
 #include "guest/filesystem/unix_sockets.h"
 
+#include <cstdio>
+
 #include "guest/core/gauges.h"
 #include "guest/core/identity.h"
 #include "guest/core/immortal.h"
@@ -97,6 +99,8 @@ class UnixSocket final : public Socket {
   ListLink link;  // among the bound sockets, or in a listener's queue
 
  private:
+  long bind_to_any_name();
+
   uint32_t& inode_number() override { return inode_number_; }
 
   enum State { kFresh, kListening, kConnected };
@@ -147,8 +151,25 @@ long UnixSocket::find_listener(const SocketAddress& address, UnixSocket*& listen
   return is_open ? 0 : -ECONNREFUSED;
 }
 
+// As Linux chooses: an abstract name of five hexadecimal digits.
+long UnixSocket::bind_to_any_name() {
+  constexpr int kDigits = 5;
+  constexpr unsigned kNames = 1 << 4 * kDigits;
+  static unsigned next = 0;
+  SocketAddress name = unnamed();
+  name.length += 1 + kDigits;
+  name.local.sun_path[0] = 0;
+  for (unsigned tries = 0; tries < kNames; ++tries) {
+    std::snprintf(&name.local.sun_path[1], kDigits + 1, "%05x", next++ % kNames);
+    if (bind(name) == 0) return 0;
+  }
+  return -ENOSPC;
+}
+
 long UnixSocket::bind(const SocketAddress& address) {
-  if (address.family() != AF_UNIX || !is_named(address) || is_named(own_)) return -EINVAL;
+  if (address.family() != AF_UNIX || address.length < kUnnamedLength) return -EINVAL;
+  if (!is_named(address)) return is_named(own_) ? 0 : bind_to_any_name();
+  if (is_named(own_)) return -EINVAL;
   if (is_abstract(address)) {
     if (find_abstract(address) != nullptr) return -EADDRINUSE;
   } else {

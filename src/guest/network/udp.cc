@@ -239,7 +239,8 @@ long UdpSocket::send(Buffers& buffers, const SocketAddress& peer, Bytes control)
   } else if (UdpSocket* receiver = find(source, destination)) {
     receiver->take(source, payload);
   } else {
-    take_error(static_cast<int>(-refuse_own_port("send", destination.port)));
+    const long failure = refuse_own_port("send", destination.port);
+    if (destination == peer_) take_error(static_cast<int>(-failure));
   }
   return std::ssize(payload);
 }

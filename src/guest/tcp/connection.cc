@@ -43,8 +43,10 @@ void Connection::reopen_window() {
   if (!has_pcb || client_finished) return;
   const size_t growth = window_growth(true);
   // The silence begins with the ACK that tells of it.
-  if (growth > 0 && peer_awaits_ack && outstanding() == 0 && unanswered_checks == 0)
+  if (growth > 0 && peer_awaits_ack && outstanding() == 0 && unanswered_checks == 0) {
     note_sign_of_life(*this);
+    stack().sender.note_reopened_window();
+  }
   offer_window(*this, growth);
 }
 

@@ -42,6 +42,7 @@ uint32_t LoopbackEnd::readiness() {
   notice_reset();
   return (end_.readiness() & ~(writing_is_over_ ? 0 : uint32_t{EPOLLHUP})) |
          (reading_is_shut_ ? uint32_t{EPOLLIN | EPOLLRDHUP} : 0) |
+         (reading_is_shut_ && writing_is_over_ ? uint32_t{EPOLLHUP} : 0) |
          (error != 0 ? uint32_t{EPOLLERR} : 0);
 }
 
@@ -49,7 +50,7 @@ long LoopbackEnd::shutdown(int how) {
   if (how != SHUT_RD && how != SHUT_WR && how != SHUT_RDWR) return -EINVAL;
   reading_is_shut_ |= how != SHUT_WR;
   writing_is_over_ |= how != SHUT_RD;
-  how == SHUT_RD ? notify(EPOLLIN | EPOLLRDHUP) : end_.stop_writing();
+  how == SHUT_RD ? notify(EPOLLIN | EPOLLRDHUP | EPOLLHUP) : end_.stop_writing();
   return 0;
 }
 

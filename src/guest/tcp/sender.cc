@@ -45,9 +45,10 @@ void resend(Connection& connection) {
 
 // Whether the failure may have swallowed a bare ACK that the peer is waiting for. A client whose
 // window reopened before that has been told, and must be left in peace: see RollCall.
-bool owes_ack(const Connection& connection) {
-  return connection.peer_awaits_ack && (wire::is_dialled(connection.incarnation()) ||
-                                        now_ns() < connection.quiet_since_ns + kFailureLastsNs);
+bool owes_ack(const Connection& connection, int64_t outage_began_ns) {
+  return connection.peer_awaits_ack &&
+         (wire::is_dialled(connection.incarnation()) ||
+          outage_began_ns < connection.quiet_since_ns + kFailureLastsNs);
 }
 
 // For how long its client has gone without an answer, going by the segment that is being timed. A
@@ -81,10 +82,12 @@ void Sender::flush() {
   }
 }
 
-void Sender::resend_everything(Stack& stack, bool reports_idle) {
+void Sender::note_reopened_window() { reminder_.set(after(kFailureLastsNs)); }
+
+void Sender::resend_everything(Stack& stack, bool reports_idle, int64_t outage_began_ns) {
   resent_at_ns_ = now_ns();
-  auto awaited = [](const Connection& connection) {
-    return connection.outstanding() > 0 || owes_ack(connection);
+  auto awaited = [&](const Connection& connection) {
+    return connection.outstanding() > 0 || owes_ack(connection, outage_began_ns);
   };
   const bool is_flooded = gauge(Limit::kHalfOpen).used > kMostHalfOpenToResend;
   auto answer = [&](Connection& connection) {
@@ -92,7 +95,8 @@ void Sender::resend_everything(Stack& stack, bool reports_idle) {
     stack.output.send_empty_segment(connection, EmptySegment::kQuietAck);
     if (is_flooded && connection.block.is_syn_received()) return;
     if (connection.outstanding() > 0) resend(connection);
-    if (owes_ack(connection)) stack.output.send_empty_segment(connection, EmptySegment::kAck);
+    if (owes_ack(connection, outage_began_ns))
+      stack.output.send_empty_segment(connection, EmptySegment::kAck);
   };
   std::array<size_t, kWaitClasses> counts{};
   stack.table.for_each([&](const Connection& connection) {

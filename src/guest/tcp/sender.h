@@ -1,6 +1,7 @@
 // Decides when connections send, and send again.
 #pragma once
 
+#include "guest/core/timer.h"
 #include "guest/tcp/connection.h"
 
 namespace abreast::guest::tcp {
@@ -13,12 +14,21 @@ class Sender {
   }
   void flush();
 
-  // See wire::Batch::kResend.
-  void resend_everything(Stack& stack, bool reports_idle);
+  // See wire::Batch::kResend. `outage_began_ns` is the stamp of the batch before.
+  void resend_everything(Stack& stack, bool reports_idle, int64_t outage_began_ns);
   // When that was last done, which is when the last failure ended.
   int64_t last_resend_ns() const { return resent_at_ns_; }
+  // Asks for a batch once the client has surely been told. Otherwise an idle guest would take all
+  // of its rest for an outage.
+  void note_reopened_window();
 
  private:
+  class Reminder final : public Timer {
+    void fire(uint64_t) override {}
+    bool keeps_house() const override { return true; }
+  };
+
+  Reminder reminder_;
   List<Connection, &Connection::flush_link> changed_;
   int64_t resent_at_ns_ = 0;
 };

@@ -62,9 +62,10 @@ void Stack::take_packets(const wire::Batch& batch) {
   if ((batch.flags & wire::Batch::kRevived) != 0) reset_everything();
   if ((batch.flags & wire::Batch::kResend) != 0) {
     const Output::UnaskedRepeats unasked(output);
-    sender.resend_everything(*this, (batch.flags & wire::Batch::kTableIsKnown) == 0);
+    sender.resend_everything(*this, (batch.flags & wire::Batch::kTableIsKnown) == 0, last_batch_ns);
     timers.begin_roll_call(*this);
   }
+  last_batch_ns = now_ns();
   for (size_t left = batch.packet_count; left > 0;) left -= take_some_packets(left);
   // After the packets, which may make a retransmission needless.
   const Output::UnaskedRepeats unasked(output);

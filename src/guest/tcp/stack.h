@@ -29,6 +29,7 @@ class Stack {
   size_t segment_count = 0;  // unacknowledged, of all connections. Twins differ in this
   Output output;
   Sender sender;
+  int64_t last_batch_ns = 0;
   Table table;
   Ports ports;
   Timers timers;
