@@ -53,15 +53,15 @@ def draw(connection, times=1):
 
 
 def secrets_of_handshake(connection):
-    """The random and the X25519 key share of the server's hello."""
+    """The random and the key share of the server's hello."""
     hello, context = ssl.MemoryBIO(), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.set_ecdh_curve("X25519")
+    context.set_ecdh_curve("prime256v1")
     with contextlib.suppress(ssl.SSLWantReadError):
         context.wrap_bio(ssl.MemoryBIO(), hello).do_handshake()
     connection.sendall(hello.read())
     answer = connection.makefile("rb")
     record = answer.read(int.from_bytes(answer.read(5)[3:]))
-    return {record[6:38], record.split(bytes.fromhex("00330024001d0020"))[1][:32]}
+    return {record[6:38], record.split(bytes.fromhex("0033004500170041"))[1][:65]}
 
 
 class Revival(FaultTest):
