@@ -4,6 +4,7 @@ abreast_library(launch
           processor.cc program.cc runtime_interface.cc site_judge.cc spawn.cc tracee.cc update_watch.cc volumes.cc
   USES log digest replica ${ZYDIS})
 abreast_test(site_judge_test SOURCES site_judge_test.cc USES launch)
+abreast_test(runtime_interface_test SOURCES runtime_interface_test.cc USES launch)
 add_dependencies(launch abreast-guest)
 
 include(${PROJECT_SOURCE_DIR}/src/guest/interface.cmake)

@@ -163,6 +163,7 @@ GuestProcess::GuestProcess(const Options& options)
   pid_ = spawned.pid;
   files_ = std::move(spawned.files);
   interface_ = interface_of(files_);
+  if (interface_ == kNarrowSackInterface) output_.expect_narrow_sack();
   pidfd_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
   if (!pidfd_) kill(pid_, SIGKILL);
   or_throw(pidfd_.get(), "watch the guest's process");
@@ -339,6 +340,11 @@ void GuestProcess::set_host_asleep(bool asleep) {
   control_->host_asleep = asleep ? 1 : 0;
   // Whatever the flag said: the guest clears it before it rings, so a ring may land late.
   if (!asleep) wake_.clear();
+}
+
+std::optional<Bytes> OutputRing::read(MutableBytes scratch) {
+  const std::optional<Bytes> record = RingReader::read(scratch);
+  return record && widened_ ? widen_sack(*record, *widened_) : record;
 }
 
 void GuestProcess::await_output(Time deadline) {

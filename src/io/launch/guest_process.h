@@ -34,7 +34,18 @@ using guest::Region;
 using guest::Secret;
 using replica::Fingerprint;
 using InputRing = RingWriter<guest::kRingBytes>;
-using OutputRing = RingReader<guest::kRingBytes>;
+
+// Gives each record in today's layout, whichever release the runtime is of.
+class OutputRing : public RingReader<guest::kRingBytes> {
+ public:
+  using RingReader::RingReader;
+
+  void expect_narrow_sack() { widened_.emplace(); }
+  std::optional<Bytes> read(MutableBytes scratch);
+
+ private:
+  std::optional<Buffer> widened_;
+};
 
 // What the runtime has had to say about the server, in printable text.
 struct Remarks {

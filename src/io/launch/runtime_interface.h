@@ -17,4 +17,10 @@ std::set<std::string> hosted_interfaces();
 std::string interface_of(const GuestFile& runtime);
 std::string interface_of(const GuestFiles& files);
 
+// That of the first builds with storage, whose OutPacket has SACK blocks of 16 bits.
+inline constexpr const char* kNarrowSackInterface =
+    "1b6974d4001c84b096e2e36c7a7b4e403bff93a9a582fa72a16cbe5a3f28b80f";
+// Gives a record from such a runtime in today's layout, which may be in `room`.
+Bytes widen_sack(Bytes record, Buffer& room);
+
 }  // namespace abreast::launch

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "protocol/store/entries.h"
 #include "protocol/store/memory_disk.h"
 #include "protocol/store/writer.h"
@@ -95,6 +97,14 @@ TEST_F(Archive, IsRefusedWhereverItIsCutShortOrChanged) {
     file()[at] ^= 1;
     EXPECT_EQ(restore(), Condition::kDamaged) << at;
   }
+}
+
+TEST_F(Archive, OneThatTheFirstReleaseWithStorageWroteOpensWhole) {
+  std::ifstream sample(SAMPLES "/1.archive", std::ios::binary);
+  file() = Buffer(std::istreambuf_iterator<char>(sample), {});
+  EXPECT_EQ(ArchiveReader(out, kKey).attachments(), (Attachments{{"program", {4, 5}}}));
+  ASSERT_EQ(restore(), Condition::kWhole);
+  EXPECT_EQ(pages_on(other, kNewLineage), (Buffer{1, 2}));
 }
 
 TEST_F(Archive, NeedsTheKeyAndShowsNothingWithoutIt) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <fstream>
 #include <random>
 
 #include "protocol/store/memory_ring_disk.h"
@@ -91,6 +92,12 @@ TEST_F(InputRingTest, NothingShowsToAnotherEpochOrWithoutTheKey) {
   EXPECT_EQ(std::search_n(file().begin(), file().end(), 8, 1), file().end());
   EXPECT_EQ(after({.epoch = 3}).entries, Buffer{});
   EXPECT_EQ(after(kRun.at(0), Key{8}).entries, Buffer{});
+}
+
+TEST_F(InputRingTest, OneThatTheFirstReleaseWithStorageWroteOpensWhole) {
+  std::ifstream sample(SAMPLES "/1.inputs", std::ios::binary);
+  disk.files["0000000000000009.inputs"] = Buffer(std::istreambuf_iterator<char>(sample), {});
+  EXPECT_EQ(after(kRun.at(0)).entries, (Buffer{1, 2, 3}));
 }
 
 TEST_F(InputRingTest, TheRingOfAServiceThatHasEndedIsRemoved) {

@@ -1,0 +1,49 @@
+"""What an earlier release has stored runs on under this one. docs/compatibility.md says how to run this."""
+
+import os
+from pathlib import Path
+
+from lab.layout import built
+from lab.single_faults import wait_steady
+from lab.state import State
+from support import obliging
+from support.obliging import ask
+from test_input_log import COUNTER, SELDOM, UNREAD_CODE, InputLogTest
+
+
+def install(lab, program):
+    with State.edit(lab.layout) as state:
+        for machine in state.machines:
+            state.nodes[machine].command[0] = program
+
+
+class PreviousRelease(InputLogTest):
+    def test_its_store_its_input_log_and_its_archive_run_until_the_runtime_is_replaced(self):
+        def on_archive(program, command, *options):
+            self.assert_succeeds(lab.run_on("a", [program, command, lab.layout.file("archive"), *options]))
+
+        def count():
+            return ask(self.connect(lab, timeout_s=30), "next(numbers)")
+
+        previous = str(Path(os.environ["PREVIOUS_BUILD"], "abreast").resolve())
+        lab = self.start_lab(guest=obliging.COMMAND, set=SELDOM + UNREAD_CODE, unstarted=True)
+        install(lab, previous)
+        lab.restart(30)
+        client = self.connect(lab, timeout_s=30)
+        ask(client, COUNTER)
+        lab.checkpoint()
+        on_archive(previous, "save", "--even-if-stale")
+        told = self.answer_by_log(lab, lambda: ask(client, "next(numbers)"))
+        self.cut_power(lab, lambda: install(lab, built("abreast")))
+        self.assertEqual(ask(client, "next(numbers)"), told + 1)
+        self.fail_over(lab)
+        self.assertEqual(ask(client, "next(numbers)"), told + 2)
+        for command in ("restart", "deploy"):
+            lab.output_of("a", "stop", "--yes")
+            on_archive(built("abreast"), "restore", "--yes")
+            lab.restart(30)
+            self.assertEqual(count(), 1)
+            wait_steady(lab)
+            lab.command("abreast", "primary", command, "--yes")
+            self.assertEqual(count(), "NameError")
+            wait_steady(lab, 30)
