@@ -6,9 +6,16 @@
 #include <fstream>
 #include <utility>
 
+#include "base/digest.h"
 #include "base/sync.h"
+#include "io/launch/guest_files.h"
 
 namespace abreast::daemon {
+
+constexpr Duration kRetryAfter = 1s;
+
+// It is the file's second line, which 0.1.0 neither writes nor reads.
+static std::string checksum_of(const std::string& text) { return launch::hex_of(digest_of(text)); }
 
 config::Path kept_records_folder() { return state_folder() / "records"; }
 
@@ -18,8 +25,10 @@ config::Path kept_record_file(const config::Config& config) {
 
 std::string read_kept_record(const config::Path& file) {
   std::string text;
-  std::getline(std::ifstream(file), text);
-  return text;
+  std::string checksum;
+  std::ifstream lines(file);
+  std::getline(std::getline(lines, text), checksum);
+  return checksum.empty() || checksum == checksum_of(text) ? text : "";
 }
 
 void KeptRecord::keep(std::string text) {
@@ -31,22 +40,28 @@ void KeptRecord::keep(std::string text) {
 void KeptRecord::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "abreast-record");
   std::unique_lock lock(mutex_);
+  bool was_kept = true;
   while (changed_.wait(lock, stop, [this] { return unwritten_.has_value(); })) {
     const std::string text = std::exchange(unwritten_, std::nullopt).value_or("");
     lock.unlock();
-    write(text);
+    const bool is_kept = write(text);
+    if (std::exchange(was_kept, is_kept) && !is_kept)
+      spdlog::warn("Cannot keep the record in {}.", file_.string());
     lock.lock();
+    if (is_kept || stop.stop_requested()) continue;
+    if (!unwritten_) unwritten_ = text;
+    changed_.wait_for(lock, stop, kRetryAfter, [&] { return unwritten_ != text; });
   }
 }
 
-void KeptRecord::write(const std::string& text) const {
+bool KeptRecord::write(const std::string& text) const {
   const config::Path draft = config::Path(file_).concat(".new");
   std::error_code error;
-  std::filesystem::create_directories(file_.parent_path(), error);
-  const bool is_kept = std::ofstream(draft) << text << std::endl && sync_to_disk(draft) &&
-                       rename(draft.c_str(), file_.c_str()) == 0 &&
-                       sync_to_disk(file_.parent_path());
-  if (!is_kept) spdlog::warn("Cannot keep the record in {}.", file_.string());
+  const config::Path folder = file_.parent_path();
+  if (std::filesystem::create_directories(folder, error)) sync_to_disk(folder.parent_path());
+  return std::ofstream(draft) << text << '\n'
+                              << checksum_of(text) << std::endl &&
+         sync_to_disk(draft) && rename(draft.c_str(), file_.c_str()) == 0 && sync_to_disk(folder);
 }
 
 }  // namespace abreast::daemon

@@ -13,10 +13,11 @@ namespace abreast::daemon {
 using config::state_folder;
 config::Path kept_records_folder();
 config::Path kept_record_file(const config::Config& config);
-// Empty if there is none.
+// Empty if there is none, or the file fails its checksum.
 std::string read_kept_record(const config::Path& file);
 
 // It is written and synced on a thread of its own, so that no takeover waits for a disk.
+// A write that fails is repeated.
 class KeptRecord {
  public:
   explicit KeptRecord(config::Path file) : file_(std::move(file)) {}
@@ -26,7 +27,7 @@ class KeptRecord {
 
  private:
   void run(const std::stop_token& stop);
-  void write(const std::string& text) const;
+  bool write(const std::string& text) const;
 
   const config::Path file_;
   std::mutex mutex_;

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "io/disk/stored_bytes.h"
 #include "io/disk/whole_transfers.h"
 
 namespace abreast::disk {
@@ -12,6 +13,11 @@ namespace {
 constexpr const char* kDraft = "draft";
 constexpr size_t kWriteAheadFromBytes = 128 << 10;
 constexpr uint64_t kMostCachedBytes = 1 << 20;
+
+class InUse : public Error {
+ public:
+  using Error::Error;
+};
 
 Descriptor open_folder(const std::filesystem::path& path) {
   return Descriptor(
@@ -31,7 +37,7 @@ Descriptor lock_folder(const std::filesystem::path& path) {
   Descriptor folder = open_folder(path);
   if (flock(folder.get(), LOCK_EX | LOCK_NB) == 0) return folder;
   if (errno != EWOULDBLOCK) or_throw(-1, "lock " + path.string());
-  throw Error("Another process is using " + path.string() +
+  throw InUse("Another process is using " + path.string() +
               ": give each replica a storage.folder of its own.");
 }
 
@@ -48,12 +54,28 @@ std::vector<std::string> names_in(const std::filesystem::path& path) {
 
 }  // namespace
 
-Folder::Folder(const std::filesystem::path& path)
-    : path_(std::filesystem::absolute(path)),
-      folder_(lock_folder(path_)),
-      blanks_(folder_.get(), names_in(path_)) {}
+Folder::Folder(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {
+  attach();
+}
+
+Folder::Folder(const std::filesystem::path& path, MayBeFailing)
+    : path_(std::filesystem::absolute(path)) {
+  try {
+    attach();
+  } catch (const InUse&) {
+    throw;
+  } catch (const Error&) {  // list() will tell.
+  }
+}
+
+void Folder::attach() {
+  Descriptor folder = lock_folder(path_);
+  blanks_.emplace(folder.get(), names_in(path_));
+  folder_ = std::move(folder);
+}
 
 std::vector<std::string> Folder::list() {
+  if (!blanks_) attach();
   std::vector<std::string> names = names_in(path_);
   std::erase_if(names, Blanks::is_blank);
   return names;
@@ -62,7 +84,7 @@ std::vector<std::string> Folder::list() {
 void Folder::create(const std::string& name, Bytes contents) {
   const std::string path = path_of(name);
   close_all();
-  const std::optional<std::string> blank = blanks_.take();
+  const std::optional<std::string> blank = blanks_.value().take();
   // If anything fails from here on, the next draft takes its room.
   const bool has_blank =
       blank && renameat(folder_.get(), blank->c_str(), folder_.get(), kDraft) == 0;
@@ -92,7 +114,11 @@ void Folder::sync(const std::string& name) {
   or_throw(fdatasync(file->get()), "sync " + path_of(name));
   if (cached_bytes_ < kMostCachedBytes) return;
   cached_bytes_ = 0;
-  posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+  drop_cache(name);
+}
+
+void Folder::drop_cache(const std::string& name) {
+  posix_fadvise(open(name)->get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
 // To free a file's blocks takes too long for clients to wait, so that too is left to the blanks.
@@ -100,7 +126,7 @@ void Folder::remove(const std::string& name) {
   close(name);
   const std::string blank = Blanks::new_name();
   if (renameat(folder_.get(), name.c_str(), folder_.get(), blank.c_str()) == 0)
-    return blanks_.adopt(blank);
+    return blanks_.value().adopt(blank);
   // A full disk may have no room for the name.
   if (unlinkat(folder_.get(), name.c_str(), 0) < 0 && errno != ENOENT)
     or_throw(-1, "remove " + path_of(name));
@@ -113,7 +139,7 @@ uint64_t Folder::size(const std::string& name) {
 }
 
 bool Folder::read(const std::string& name, uint64_t offset, MutableBytes bytes) {
-  return read_all(open(name)->get(), offset, bytes, path_of(name));
+  return read_stored(open(name)->get(), offset, bytes, path_of(name));
 }
 
 Folder::File Folder::open(const std::string& name) {

@@ -16,6 +16,10 @@ class Folder final : public store::Disk {
  public:
   // Makes the folder if need be, and locks it. Throws Error if it can't, or another process has.
   explicit Folder(const std::filesystem::path& path);
+  // The same, but it throws only for another process's lock. After any other failure each list()
+  // tries again, and nothing else may be called until that has returned.
+  struct MayBeFailing {};
+  Folder(const std::filesystem::path& path, MayBeFailing);
 
   std::vector<std::string> list() override;
   void create(const std::string& name, Bytes contents) override;
@@ -23,26 +27,28 @@ class Folder final : public store::Disk {
   void sync(const std::string& name) override;
   void remove(const std::string& name) override;
   void keep_blanks(uint64_t new_blank_bytes, uint64_t most_bytes) override {
-    blanks_.keep(new_blank_bytes, most_bytes);
+    blanks_.value().keep(new_blank_bytes, most_bytes);
   }
-  uint64_t blank_bytes() override { return blanks_.ready_bytes(); }
+  uint64_t blank_bytes() override { return blanks_.value().ready_bytes(); }
+  void drop_cache(const std::string& name) override;
   uint64_t size(const std::string& name) override;
   bool read(const std::string& name, uint64_t offset, MutableBytes bytes) override;
 
  private:
   using File = std::shared_ptr<const Descriptor>;
 
+  void attach();
   File open(const std::string& name);
   void close(const std::string& name);
   void close_all();
   std::string path_of(const std::string& name) const { return path_ / name; }
 
   const std::filesystem::path path_;
-  const Descriptor folder_;
+  Descriptor folder_;
   std::mutex mutex_;
   std::map<std::string, File> files_;  // only the last that was created can be written
   uint64_t cached_bytes_ = 0;
-  Blanks blanks_;
+  std::optional<Blanks> blanks_;  // once it is attached
 };
 
 }  // namespace abreast::disk

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "base/error.h"
 #include "base/time.h"
 #include "io/disk/open_files.h"
@@ -89,6 +91,16 @@ TEST_F(FolderTest, ASegmentThatIsBeingSavedIsNotReused) {
 TEST_F(FolderTest, ServesOneReplicaAtATime) {
   const Folder first(path_);
   EXPECT_THROW(Folder{path_}, Error);
+  EXPECT_THROW(Folder(path_, Folder::MayBeFailing{}), Error);
+}
+
+TEST_F(FolderTest, OneThatCannotBeMadeFailsUntilItCan) {
+  std::ofstream(root_) << "in the way";
+  Folder folder(path_, Folder::MayBeFailing{});
+  EXPECT_THROW(folder.list(), Error);
+  std::filesystem::remove(root_);
+  EXPECT_THAT(folder.list(), testing::IsEmpty());
+  folder.create("one", Buffer{1});
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "io/disk/stored_bytes.h"
 #include "io/disk/whole_transfers.h"
 #include "protocol/store/segment.h"
 
@@ -67,7 +68,11 @@ void OpenFiles::append(const std::string& name, Bytes bytes) {
 void OpenFiles::sync(const std::string& name) {
   const File& file = find(name);
   or_throw(fdatasync(file.descriptor.get()), "sync " + file.path);
-  posix_fadvise(file.descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
+  drop_cache(name);
+}
+
+void OpenFiles::drop_cache(const std::string& name) {
+  posix_fadvise(find(name).descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
 bool OpenFiles::read(const std::string& name, uint64_t offset, MutableBytes bytes) {
@@ -76,7 +81,7 @@ bool OpenFiles::read(const std::string& name, uint64_t offset, MutableBytes byte
   if (offset > file.bytes || bytes.size() > file.bytes - offset) return false;
   if (offset / kForgetEveryBytes != (offset + bytes.size()) / kForgetEveryBytes)
     posix_fadvise(file.descriptor.get(), 0, static_cast<off_t>(offset), POSIX_FADV_DONTNEED);
-  return read_all(file.descriptor.get(), offset, bytes, file.path);
+  return read_stored(file.descriptor.get(), offset, bytes, file.path);
 }
 
 OpenFiles::File& OpenFiles::find(const std::string& name) {

@@ -25,6 +25,7 @@ class OpenFiles final : public store::Disk {
   void append(const std::string& name, Bytes bytes) override;
   void sync(const std::string& name) override;
   void remove(const std::string& name) override { files_.erase(name); }
+  void drop_cache(const std::string& name) override;
   uint64_t size(const std::string& name) override { return find(name).bytes; }
   bool read(const std::string& name, uint64_t offset, MutableBytes bytes) override;
 

@@ -5,6 +5,7 @@
 
 #include "base/poll.h"
 #include "base/sync.h"
+#include "io/disk/stored_bytes.h"
 #include "io/disk/whole_transfers.h"
 
 namespace abreast::disk {
@@ -18,8 +19,9 @@ Buffer RingFile::read(const std::string& name) {
   const int fd = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (fd < 0 && errno == ENOENT) return {};
   const Descriptor file(or_throw(fd, "open " + path));
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);  // see Disk::drop_cache()
   Buffer bytes(size_of(file, path));
-  if (!read_all(file.get(), 0, bytes, path)) throw Error(path + " has been cut short.");
+  if (!read_stored(file.get(), 0, bytes, path)) throw Error(path + " has been cut short.");
   return bytes;
 }
 

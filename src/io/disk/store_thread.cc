@@ -9,7 +9,7 @@ namespace abreast::disk {
 StoreThread::StoreThread(const std::filesystem::path& folder, const store::Key& key,
                          const Doorbell& doorbell)
     : doorbell_(doorbell),
-      folder_(folder),
+      folder_(folder, Folder::MayBeFailing{}),
       store_(folder_, key, {}, [this] { wakeup_.ring(); }),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 

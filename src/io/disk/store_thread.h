@@ -9,7 +9,8 @@ namespace abreast::disk {
 
 class StoreThread {
  public:
-  // `doorbell` is rung when the store's status changes, and must outlive it. Throws as Folder does.
+  // `doorbell` is rung when the store's status changes, and must outlive it. Throws Error if
+  // another process has the folder. One that can't be made or opened is a disk that is failing.
   StoreThread(const std::filesystem::path& folder, const store::Key& key, const Doorbell& doorbell);
   ~StoreThread();
 

@@ -29,6 +29,9 @@ class Disk {
   virtual void keep_blanks(uint64_t /*new_blank_bytes*/, uint64_t /*most_bytes*/) {}
   virtual uint64_t blank_bytes() { return 0; }
 
+  // Linux keeps the pages of a write that has failed, and no later sync writes them. After this,
+  // read() gives only what the disk has, or what the next sync() would write or report as failed.
+  virtual void drop_cache(const std::string& /*name*/) {}
   virtual uint64_t size(const std::string& name) = 0;
   // Says whether the file has that many bytes there.
   virtual bool read(const std::string& name, uint64_t offset, MutableBytes bytes) = 0;

@@ -124,6 +124,7 @@ bool InputRing::append(const Stretch& stretch, Bytes entries, const Position& ch
   queued_.stretch.last_batch = stretch.last_batch;
   queued_.checkpoint = checkpoint;
   abreast::append(queued_.entries, entries);
+  status_.has_unsynced = true;
   lock.unlock();
   if (is_first) on_work_();
   return true;
@@ -145,6 +146,7 @@ bool InputRing::step(Time now) {
     lock.lock();
     if (!opening_) found_ = std::move(found);
   } else if (queued_.entries.empty() || lost_ == queued_.stretch.run) {
+    status_.has_unsynced = false;
     return false;
   } else {
     writing_.entries.clear();
@@ -155,6 +157,7 @@ bool InputRing::step(Time now) {
     status_.written_bytes += bytes;
     if (bytes == 0) lost_ = writing_.stretch.run;
     if (bytes != 0 && !opening_) status_.synced = writing_.stretch;
+    status_.has_unsynced = !queued_.entries.empty() && lost_ != queued_.stretch.run;
   }
   return true;
 }

@@ -61,6 +61,25 @@ void Journal::add_page(PageNumber page) {
   bit = true;
 }
 
+void Journal::drop_page(PageNumber page) {
+  const auto block = pages_.find(page / kPagesInBlock);
+  if (block == pages_.end() || !block->second[page % kPagesInBlock]) return;
+  block->second.reset(page % kPagesInBlock);
+  --page_count_;
+  if (block->second.any()) return;
+  blocks_in_order_.erase(block->first);
+  pages_.erase(block);
+}
+
+// A compaction is due by the count of pages, so one that has been freed must leave it at once.
+// A line that has changed is read anyway, and is seldom zeros.
+void Journal::drop_if_zeros(PageNumber page, LineMask changed) {
+  const uint8_t* bytes = &shadow_[page * kPageBytes];
+  if (std::memcmp(bytes + std::countr_zero(changed) * kLineBytes, kZeros.data(), kLineBytes) == 0 &&
+      checkpoint::is_zeros(bytes))
+    drop_page(page);
+}
+
 std::optional<checkpoint::PageNumber> Journal::next_page(PageNumber from) const {
   for (auto each = blocks_in_order_.lower_bound(from / kPagesInBlock);
        each != blocks_in_order_.end(); ++each) {
@@ -79,8 +98,10 @@ void Journal::note(PageNumber page, LineMask lines, std::span<const checkpoint::
   add_page(page);
   if (log_ == 0) return;
   ++notes_in_step_;
-  if (!words.empty() && lines != checkpoint::kAllLines && has_base_ && make_room_for_words())
-    return append_words(entries_, page, lines, words, &shadow_[page * kPageBytes]);
+  if (!words.empty() && lines != checkpoint::kAllLines && has_base_ && make_room_for_words()) {
+    append_words(entries_, page, lines, words, &shadow_[page * kPageBytes]);
+    return drop_if_zeros(page, lines);
+  }
   const auto [entry, is_new] = unwritten_.try_emplace(page);
   if (is_new) unwritten_order_.push_back(page);
   LineMask& unwritten = entry->second;
@@ -129,7 +150,9 @@ Time Journal::write_frame(Time now, size_t queue_bytes) {
     write_base(base_owed_bytes());
     return now;
   }
-  if (store_.queued_bytes() >= queue_bytes || !has_room()) return now + kLookForRoomEvery;
+  if (store_.queued_bytes() >= queue_bytes || !has_room() ||
+      (has_base_ && store_.has_too_many_jobs()))
+    return now + kLookForRoomEvery;
   if (!has_changes()) written_at_ = now;
   // A first base would only write those pages again.
   if (has_base_ &&
@@ -165,8 +188,8 @@ bool Journal::follow_store() {
 }
 
 void Journal::try_to_commit() {
-  const bool is_behind =
-      !has_base_ || store_.queued_bytes() + unwritten_bytes_ > tuning_.max_queued_bytes;
+  const bool is_behind = !has_base_ || store_.has_too_many_jobs() ||
+                         store_.queued_bytes() + unwritten_bytes_ > tuning_.max_queued_bytes;
   if (log_ == 0 || (is_behind && !store_.insists())) {
     is_committing_ = false;
     return;
@@ -201,6 +224,7 @@ void Journal::write_changes() {
     } else {
       append_lines(entries_, Tag::kLines, page, lines, bytes);
     }
+    drop_if_zeros(page, lines);
   }
 }
 
@@ -263,12 +287,7 @@ void Journal::write_page(PageNumber page) {
       unwritten_bytes_ -= std::popcount(std::exchange(found->second, 0)) * kLineBytes;
     return append_lines(entries_, Tag::kPage, page, lines, bytes);
   }
-  const auto block = pages_.find(page / kPagesInBlock);
-  block->second.reset(page % kPagesInBlock);
-  --page_count_;
-  if (block->second.any()) return;
-  blocks_in_order_.erase(block->first);
-  pages_.erase(block);
+  drop_page(page);
 }
 
 void Journal::post(Kind kind) {

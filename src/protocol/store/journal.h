@@ -42,6 +42,8 @@ class Journal final : public checkpoint::Sink {
 
   void set_pages(const checkpoint::Extents& extents);
   void add_page(PageNumber page);
+  void drop_page(PageNumber page);
+  void drop_if_zeros(PageNumber page, checkpoint::LineMask changed);
   std::optional<PageNumber> next_page(PageNumber from) const;
   bool make_room_for_words();
   Time write_frame(Time now, size_t queue_bytes);

@@ -38,6 +38,7 @@ struct LoggedInput {
 struct RingStatus {
   Stretch synced;  // the last frame's
   uint64_t written_bytes = 0;
+  bool has_unsynced = false;  // something that it was given is still on its way
 };
 
 }  // namespace abreast::store

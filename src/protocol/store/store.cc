@@ -13,6 +13,18 @@ using Kind = Store::Job::Kind;
 
 constexpr int kMostDoublings = 5;
 
+static void add_to(Connections& connections, const Store::Job& job) {
+  if (job.kind == Kind::kResumeLog) connections = job.connections;
+  if (job.kind != Kind::kDescribe) return;
+  if (job.manifest.replaces_table) connections = {};
+  for (const Row& row : job.manifest.rows) apply_row(row, connections.table);
+  for (const Reset& reset : job.manifest.resets) connections.add(reset);
+}
+
+static size_t rows_in(const Manifest& manifest) {
+  return manifest.rows.size() + manifest.resets.size();
+}
+
 Store::Store(Disk& disk, const Key& key, Tuning tuning, std::function<void()> on_work)
     : disk_(disk), key_(key), tuning_(tuning), on_work_(std::move(on_work)) {}
 
@@ -56,20 +68,56 @@ void Store::post(Job job) {
     const std::lock_guard lock(mutex_);
     queued_bytes_ += job.entries.size();
     jobs_.push_back(std::move(job));
+    ++queued_jobs_;
   }
   on_work_();
 }
 
 bool Store::post_manifests() {
   bool is_wanted = false;
+  bool has_piled_up = false;
   {
     const std::lock_guard lock(mutex_);
     is_wanted = !manifests_.empty() && !manifests_.back().is_left_out;
-    for (Manifest& manifest : std::exchange(manifests_, {}))
-      jobs_.push_back({.kind = Kind::kDescribe, .manifest = std::move(manifest)});
+    has_piled_up = !jobs_.empty() &&
+                   rows_in(jobs_.back().manifest) > tuning_.max_queued_rows + 2 * condensed_rows_;
+    for (Manifest& manifest : std::exchange(manifests_, {})) queue_manifest(std::move(manifest));
   }
+  if (has_piled_up) condense_last_manifest();
   on_work_();
   return is_wanted;
+}
+
+// Manifests with nothing between them, as of checkpoints that were left out, become one.
+void Store::queue_manifest(Manifest manifest) {
+  if (jobs_.empty() || jobs_.back().kind != Kind::kDescribe) {
+    ++queued_jobs_;
+    return jobs_.push_back({.kind = Kind::kDescribe, .manifest = std::move(manifest)});
+  }
+  Manifest& last = jobs_.back().manifest;
+  if (!manifest.description) manifest.description = std::move(last.description);
+  if (!manifest.replaces_table) {
+    last.rows.insert(last.rows.end(), manifest.rows.begin(), manifest.rows.end());
+    last.resets.insert(last.resets.end(), manifest.resets.begin(), manifest.resets.end());
+    manifest.replaces_table = last.replaces_table;
+    manifest.rows = std::move(last.rows);
+    manifest.resets = std::move(last.resets);
+  }
+  last = std::move(manifest);
+}
+
+// Connections that have come and gone behind a disk that hangs then take no memory.
+void Store::condense_last_manifest() {
+  const std::scoped_lock lock(described_mutex_, mutex_);
+  if (jobs_.empty() || jobs_.back().kind != Kind::kDescribe) return;
+  Connections connections = described_.connections;
+  for (const Job& job : jobs_) add_to(connections, job);
+  Manifest& last = jobs_.back().manifest;
+  last.replaces_table = true;
+  last.rows.clear();
+  for (const auto& [tuple, row] : connections.table) last.rows.push_back(row);
+  last.resets.assign(connections.resets.begin(), connections.resets.end());
+  condensed_rows_ = rows_in(last);
 }
 
 std::vector<Place> Store::chain() const {
@@ -115,10 +163,12 @@ Time Store::step(Time now) {
 
 // The checkpoints that have queued behind one sync share the next.
 std::optional<Store::Job> Store::take_job() {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard described_lock(described_mutex_);
+  std::unique_lock lock(mutex_);
   if (jobs_.empty()) return std::nullopt;
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
+  --queued_jobs_;
   queued_bytes_ -= job.entries.size();
   if (jobs_before_sync_ > 0) {
     --jobs_before_sync_;
@@ -127,13 +177,14 @@ std::optional<Store::Job> Store::take_job() {
     jobs_before_sync_ = jobs_.rend() - last;
   }
   if (job.kind == Kind::kOpen) --opens_queued_;
+  lock.unlock();
+  add_to(described_.connections, job);
   return job;
 }
 
 void Store::run(Job& job) {
   if (job.kind == Kind::kOpen) return open_now(last_open_.emplace(std::move(job)));
   if (job.kind == Kind::kDescribe) return take_manifest(job.manifest);
-  if (job.kind == Kind::kResumeLog) described_.connections = std::move(job.connections);
   if (!writer_) return;
   const bool begins = job.kind == Kind::kBeginLog || job.kind == Kind::kResumeLog;
   if (job.log != last_log_ || (begins ? retry_at_ != Time::max() : !writer_->is_open())) return;
@@ -159,9 +210,6 @@ void Store::run(Job& job) {
 void Store::take_manifest(const Manifest& manifest) {
   next_ = {manifest.ticket, manifest.mark};
   if (manifest.description) described_.description = *manifest.description;
-  if (manifest.replaces_table) described_.connections = {};
-  for (const Row& row : manifest.rows) apply_row(row, described_.connections.table);
-  for (const Reset& reset : manifest.resets) described_.connections.add(reset);
   if (writer_) writer_->describe(manifest);
 }
 

@@ -23,6 +23,10 @@ struct Tuning {
   uint64_t segment_bytes = 64 << 20;  // more in a large store
   size_t frame_bytes = 256 << 10;
   size_t max_queued_bytes = 32 << 20;
+  // Each takes memory besides its entries. Only what output waits for is queued beyond this.
+  size_t max_queued_jobs = 1024;
+  // Beyond this, a queued manifest's changes are replaced by the table that they lead to.
+  size_t max_queued_rows = 1 << 16;
   // A checkpoint's sync waits for whatever else is unsynced.
   uint64_t max_unsynced_bytes = 32 << 20;
   // A new base is begun once the log has this much more than one and a half images.
@@ -83,6 +87,7 @@ class Store {
   uint64_t open_log() const { return open_log_; }
   void post(Job job);
   size_t queued_bytes() const { return queued_bytes_; }
+  bool has_too_many_jobs() const { return queued_jobs_ > tuning_.max_queued_jobs; }
   bool insists() const { return insists_; }
   // Posts all that describe() has been given, and says whether the last is to be saved.
   bool post_manifests();
@@ -101,6 +106,8 @@ class Store {
   std::optional<Job> take_job();
   void run(Job& job);
   void take_manifest(const Manifest& manifest);
+  void queue_manifest(Manifest manifest);
+  void condense_last_manifest();
   void open_now(const Job& job);
   void sync();
   void fail(const Error& error, Time now);
@@ -111,8 +118,13 @@ class Store {
   const Tuning tuning_;
   const std::function<void()> on_work_;
 
+  // Held from when a job leaves the queue until `described_` has it. Taken before `mutex_`.
+  std::mutex described_mutex_;
+  Described described_;        // only the disk's thread changes it
+  size_t condensed_rows_ = 0;  // the image's thread's: of the last manifest that was condensed
+
   mutable std::mutex mutex_;
-  std::deque<Job> jobs_;  // bounded by Tuning::max_queued_bytes, which the journal heeds
+  std::deque<Job> jobs_;  // bounded by the Tuning, which the journal heeds
   std::vector<Manifest> manifests_;
   Status status_;
   std::vector<Place> chain_;
@@ -121,6 +133,7 @@ class Store {
   uint64_t lineage_ = 0;
   size_t opens_queued_ = 0;
   std::atomic<size_t> queued_bytes_ = 0;
+  std::atomic<size_t> queued_jobs_ = 0;
   std::atomic<uint64_t> open_log_ = 0;
   std::atomic<uint64_t> changes_ = 0;
   std::atomic<bool> insists_ = false;
@@ -129,7 +142,6 @@ class Store {
   std::optional<Writer> writer_;
   std::optional<Job> last_open_;  // while it has yet to succeed
   uint64_t last_log_ = 0;
-  Described described_;
   Manifest next_;       // the last that was described, but for its description and rows
   Manifest committed_;  // likewise
   size_t jobs_before_sync_ = 0;

@@ -28,6 +28,8 @@ constexpr Key kKey{1, 2, 3};
 constexpr Tuning kSmall{.segment_bytes = 64 << 10,
                         .frame_bytes = 8 << 10,
                         .max_queued_bytes = 32 << 10,
+                        .max_queued_jobs = 16,
+                        .max_queued_rows = 50,
                         .max_unsynced_bytes = 32 << 10,
                         .slack_bytes = 32 << 10,
                         .base_bytes_per_second = 4 << 20,
@@ -212,6 +214,47 @@ TEST_F(StoreTest, StaysWithinThreeImagesAndItsSlack) {
   EXPECT_GT(machine.store.status().bases, 50);
   // Padding adds half to a base in frames this small, and a sixtieth to one in real frames.
   EXPECT_LT(most, 3 * kImageBytes + kImageBytes / 2 + 3 * kSmall.slack_bytes);
+}
+
+TEST_F(StoreTest, PagesThatAreFreedPutNoCompactionOff) {
+  constexpr checkpoint::PageNumber kManyPages = 1000;
+  Machine machine(disk_);
+  Buffer shadow(kManyPages * kPageBytes);
+  Journal journal(machine.store, shadow);
+  journal.keep_only({});
+  for (checkpoint::PageNumber page = 1; page < kManyPages; ++page) {
+    std::fill_n(&shadow[(page - 1) * kPageBytes], kPageBytes, 0);
+    std::fill_n(&shadow[page * kPageBytes], kPageBytes, 1);
+    for (auto each : {page - 1, page}) journal.note(each, checkpoint::kAllLines, {});
+    machine.store.describe(machine.manifest(page));
+    journal.commit();
+    do {
+      machine.step();
+      journal.step(machine.now);
+    } while (machine.store.status().saved_ticket != page);
+  }
+  EXPECT_LT(disk_.used_bytes(), 4 * kSmall.slack_bytes);
+}
+
+TEST_F(StoreTest, LittleQueuesBehindADiskThatHangsAndNothingIsLostOnceItWakes) {
+  Machine machine(disk_);
+  machine.serve_alone();
+  machine.save(1);
+  machine.store.insist(false);
+  constexpr uint64_t kLast = 5000;
+  for (uint64_t batch = 2; batch < kLast; ++batch) {
+    machine.rows = {{batch, 1, batch}, {batch - 2, batch % 500 == 0 ? 1U : 0U, 7}};
+    for (const Row& row : machine.rows) apply_row(row, machine.table);
+    machine.store.describe(machine.manifest(batch));
+    machine.journal.commit();
+  }
+  size_t steps = 0;
+  while (machine.store.step(machine.now) <= machine.now) ++steps;
+  EXPECT_LT(steps, 2 * kSmall.max_queued_jobs);
+  const uint64_t written_bytes = machine.store.status().written_bytes;
+  const State state = machine.save(kLast);
+  EXPECT_LT(machine.store.status().written_bytes - written_bytes, kLast * sizeof(Row) / 4);
+  EXPECT_TRUE(recover(disk_) == std::pair(kLast, state));
 }
 
 TEST_F(StoreTest, ABackupSavesWhatItInstallsAndItsPrimarySavesThroughTheResync) {

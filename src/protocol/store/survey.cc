@@ -74,6 +74,7 @@ Survey survey(Disk& disk, const Key& key, uint64_t lineage) {
     has_others |= name && name->lineage != lineage;
   }
   try {
+    for (uint64_t number : survey.segments) disk.drop_cache(SegmentName{lineage, number}.text());
     if (!survey.segments.empty()) find_checkpoint(disk, key, lineage, survey);
   } catch (const Unusable& error) {
     survey.found = {error.condition, error.what()};

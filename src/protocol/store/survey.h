@@ -1,4 +1,5 @@
-// Finds the last checkpoint on a disk, without reading its image or changing anything.
+// Finds the last checkpoint on a disk, and never one that only the page cache has. It reads no
+// image, and changes nothing.
 #pragma once
 
 #include <set>
