@@ -21,6 +21,7 @@ Without that proof the command refuses, and `--revive` lists the disks of the ma
 It does so whenever its checkpoint is from before the revival, so a second power cut can't skip that. `--revive` also works with a sound etcd whose listed disks are all gone, so no note advises discarding a state any more while a disk may have one.
 
 **Limit.** A machine syncs its kept record in the background. If all the machines that a record names lose power within that moment of a swap, and etcd forgets it too, the record before it passes for the last. The latest of its disks serves, which is right unless the swap had listed a further disk and that alone had released something.
+That disk then has a later checkpoint than any that is listed. Each machine now tells its checkpoint, and the command refuses for such a one. To sync the record before acting on a swap would not have done: a disk is struck because it can't sync. What is left needs that further machine to be silent too, and unnamed by the record before.
 All of their disks put back to copies of one moment pass too, as in [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md).
 
 **Tests.** [test_disks_without_record.py](../tests/system/test_disks_without_record.py) and [record_from_disks_test.cc](../src/protocol/membership/record_from_disks_test.cc). The simulator's operator doesn't use this command yet.

@@ -8,4 +8,10 @@ The spare came back and said that etcd had been rolled back. The old primary hea
 `Recovery` asked the machines that the record names, and its acquaintances. A machine that has just booted has no acquaintances but those, so it never asked the spare. Deploys had no part in it.
 
 A living replica's `Canvass` already asks the spares that have left their addresses beside the record. `Recovery` now does so too, and waits half a second for each.
-A spare that stays silent costs a recovery that half second. It can't be awaited for good, since no record says that it still exists.
+That left the bug for a spare that boots later. No record says whether a spare still exists, so to await each for good would let one that was retired long ago keep the service down.
+
+A spare now renews its notice every 20 s, with the version of the record that it has read. One that did so within a minute of the record's last write is treated as [a silent member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) is: it is awaited unless each other machine shows a disk that counts.
+
+**Cost.** A power cut that takes both a replica's disk and the spare's machine needs an operator.
+
+**Test.** `test_and_for_a_late_spare_that_alone_knows_of_the_strike` in [test_late_disks.py](../tests/system/test_late_disks.py).

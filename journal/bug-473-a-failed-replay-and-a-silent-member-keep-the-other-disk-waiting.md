@@ -7,6 +7,6 @@ But one member of etcd doesn't say what it remembers, and the backup's machine w
 
 **Cause,** by the trace and by reading. A recovery does without a silent member only if each other machine shows by its disk that it has not gone on. A machine whose replay is in doubt makes way by showing no disk at all: see `Recovery::testify`.
 
-**Open.** Its testimony could give its disk's position, and say separately that it makes way. That was not built.
+**Fix.** Its testimony now says that it makes way, which it does only with a disk that counts and has not gone on.
 
-**Test.** `TheOtherDiskServesAfterAFailedReplayThoughAMemberIsSilent` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Test.** `TheOtherDiskServesAfterAFailedReplayThoughAMemberIsSilent` in [scripted_test.cc](../tests/sim/scripted_test.cc).

@@ -60,6 +60,14 @@ bool restore_from_disks(const config::Config& config, const Options& options) {
   refuse_if_state_lives(census);
   name_the_silent(census);
   const std::optional<std::string> doubt = disks.doubt();
+  if (doubt && disks.revived().disks.empty()) {
+    throw Error(
+        "No machine that answers has a checkpoint that it can load, so even --revive has nothing "
+        "to "
+        "revive, and nothing was changed. Start a machine that has one, or give `abreast restore` "
+        "an "
+        "archive.");
+  }
   if (doubt && !options.revive) {
     throw Error(fmt::format(
         "The disks may lack the latest state, since {}. Start every machine, and try again. If "

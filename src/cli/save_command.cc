@@ -7,10 +7,12 @@
 #include "cli/archives.h"
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/signs_of_life.h"
 #include "io/disk/open_files.h"
 #include "io/disk/ring_thread.h"
 #include "io/disk/whole_transfers.h"
 #include "io/launch/file_store.h"
+#include "protocol/membership/latest_state.h"
 #include "protocol/store/store.h"
 
 namespace abreast::cli {
@@ -18,22 +20,52 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kRolledBack =
+    "etcd has been rolled back, so this machine's disk may lack what clients have been told. Run "
+    "`abreast restore-record` first.";
+
 struct Checkpoint {
   uint64_t lineage = 0;
   store::Survey survey;
 };
 
-// The record in which this machine's disk has all that clients have been told.
-replica::Record record_that_lists_us(const config::Config& config) {
-  const std::optional<replica::Record> record = daemon::read_record(config).record;
-  if (record && record->disk_of(config.machine.name) != nullptr) return *record;
+[[noreturn]] void refuse(const std::string& sentences) {
+  throw Error(sentences + " --even-if-stale saves it all the same.");
+}
+
+// The arbiter's record, with the notices beside it. It must list this machine's disk.
+std::pair<replica::Record, std::vector<std::string>> ask_arbiter(const config::Config& config) {
+  const replica::ArbiterReply reply = daemon::from_etcd(
+      0, daemon::insist(config, daemon::to_etcd(config, {.wants_notices = true})));
+  const std::optional<replica::Record> record = replica::decode_record(reply.text.value_or(""));
+  if (record && record->disk_of(config.machine.name) != nullptr) return {*record, reply.notices};
   std::vector<std::string> names;
   for (const replica::Disk& disk : record ? record->disks : std::vector<replica::Disk>{})
     names.push_back(disk.machine);
-  throw Error(fmt::format(
-      "This machine's disk may lack what clients have been told.{} --even-if-stale saves it all "
-      "the same.",
-      names.empty() ? "" : fmt::format(" Run this on {}.", fmt::join(names, " or "))));
+  refuse(
+      fmt::format("This machine's disk may lack what clients have been told.{}",
+                  names.empty() ? "" : fmt::format(" Run this on {}.", fmt::join(names, " or "))));
+}
+
+struct Evidence {
+  replica::Record record;
+  replica::LatestState latest;
+  bool replica_runs = false;  // on this machine
+};
+
+// The record is read last, so nobody knows of a later one unless the arbiter has forgotten that.
+Evidence gather_evidence(const config::Config& config) {
+  const daemon::Census census = daemon::take_census(config);
+  const auto [record, notices] = ask_arbiter(config);
+  replica::LatestState latest(record, config.machine.name);
+  for (const std::string& notice : notices) latest.read_notice(notice);
+  for (const replica::Record& each : census.remembered) latest.hear_of(each);
+  for (const replica::Testimony& each : census.holders) latest.hear(each);
+  for (const replica::Testimony& each : census.spares) latest.hear(each);
+  if (census.own) latest.hear(*census.own);
+  latest.hear_of(census.kept);
+  if (latest.arbiter_is_behind()) refuse(kRolledBack);
+  return {record, latest, census.own.has_value()};
 }
 
 store::Survey survey_whole(store::Disk& disk, const store::Key& key, uint64_t lineage) {
@@ -42,16 +74,31 @@ store::Survey survey_whole(store::Disk& disk, const store::Key& key, uint64_t li
   throw Error("This machine's disk has no checkpoint that can be saved. " + survey.found.detail);
 }
 
-Checkpoint latest_of(store::Disk& disk, const store::Key& key, const replica::Record& record,
-                     const replica::Disk& listed) {
-  Checkpoint found{record.lineage, survey_whole(disk, key, record.lineage)};
-  if (found.survey.found.mark.position >= listed.since) return found;
-  throw Error("This machine's disk has lost checkpoints. --even-if-stale saves it all the same.");
+// An archive has no input log, so the checkpoint alone must have everything.
+Checkpoint latest_of(store::Disk& disk, const store::Key& key, const config::Config& config,
+                     const Evidence& evidence) {
+  const uint64_t lineage = evidence.record.lineage;
+  Checkpoint checkpoint{lineage, survey_whole(disk, key, lineage)};
+  const store::Found& found = checkpoint.survey.found;
+  const replica::ServiceDescription service = service_in(found.description);
+  if (const auto flaw =
+          evidence.latest.flaw_of({service.machine, found.mark.position, 0, service.is_archive}))
+    refuse("This machine's disk " + *flaw);
+  // There may have been a failover meanwhile.
+  if (is_ahead_of(found.mark.position, evidence.record) &&
+      is_ahead_of(found.mark.position,
+                  daemon::read_record(config).record.value_or(evidence.record)))
+    refuse(kRolledBack);
+  return checkpoint;
 }
 
 // An archive has only a checkpoint, and clients may have been told of what follows that.
-void await_checkpoint_of_log(const fs::path& folder, const store::Key& key, uint64_t lineage) {
+void await_checkpoint_of_log(const config::Storage& storage, const store::Key& key,
+                             const Evidence& evidence) {
   constexpr Duration kComesWithin = 5s, kLookEvery = 100ms;
+  const Duration patience = kComesWithin + (evidence.replica_runs ? storage.checkpoint_every : 0s);
+  const fs::path& folder = storage.folder;
+  const uint64_t lineage = evidence.record.lineage;
   const auto stored = [&] {
     disk::OpenFiles segments = disk::OpenFiles::segments_in(folder);
     return survey_whole(segments, key, lineage).found.mark.position;
@@ -61,7 +108,7 @@ void await_checkpoint_of_log(const fs::path& folder, const store::Key& key, uint
   const store::LoggedInput logged = read_logged_input(ring, key, lineage, needed);
   if (logged.last_batch == 0 && logged.damage.empty()) return;
   needed.batch = std::max(logged.last_batch, needed.batch + 1);
-  for (const Time deadline = Clock::now() + kComesWithin; stored() < needed;) {
+  for (const Time deadline = Clock::now() + patience; stored() < needed;) {
     if (Clock::now() > deadline) {
       throw Error(
           "The last answers are only in this machine's input log. Start the service, or give it "
@@ -145,12 +192,11 @@ class Draft {
 void save(const config::Config& config, const fs::path& archive, bool even_if_stale) {
   const config::StorageKey key = config::load_storage_key(config.storage);
   // What clients were told before this, the disk has from now on.
-  const auto record = even_if_stale ? std::nullopt : std::optional(record_that_lists_us(config));
-  if (record) await_checkpoint_of_log(config.storage.folder, key.bytes, record->lineage);
+  const auto evidence = even_if_stale ? std::nullopt : std::optional(gather_evidence(config));
+  if (evidence) await_checkpoint_of_log(config.storage, key.bytes, *evidence);
   disk::OpenFiles segments = disk::OpenFiles::segments_in(config.storage.folder);
   const Checkpoint checkpoint =
-      record ? latest_of(segments, key.bytes, *record, *record->disk_of(config.machine.name))
-             : newest_on(segments, key.bytes);
+      evidence ? latest_of(segments, key.bytes, config, *evidence) : newest_on(segments, key.bytes);
   const store::Found& found = checkpoint.survey.found;
   Draft draft(archive);
   store::write_archive(segments, key.bytes, checkpoint.lineage, checkpoint.survey,

@@ -36,6 +36,12 @@ std::set<std::string> replicas_of(const replica::Record& record) {
   return names;
 }
 
+// Each machine that is known refuses the connection, as after an earlier stop.
+bool nothing_runs(const config::Config& config) {
+  const daemon::Census census = daemon::take_census(config);
+  return !census.own && census.holders.empty() && census.spares.empty() && !census.silent_machines;
+}
+
 // Gives those of the record's replicas, and of the machines that took the order, that may live on.
 std::set<std::string> wait_until_ended(const config::Config& config,
                                        const replica::Record& record) {
@@ -53,6 +59,7 @@ std::set<std::string> wait_until_ended(const config::Config& config,
       ended.insert(name);
       say(name + " has stopped.");
     }
+    if (ended.empty() && Clock::now() > began + 2 * kLeastWait && nothing_runs(config)) return {};
   }
   return left;
 }

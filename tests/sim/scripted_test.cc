@@ -116,8 +116,7 @@ TEST(Scripted, TwoSoundMachinesPairThoughAFaultySpareHasSummonedOne) {
 }
 
 TEST(Scripted, TheOtherDiskServesAfterAFailedReplayThoughAMemberIsSilent) {
-  const std::string failure = failure_of("replay_beside_silent_member", "recovery");
-  support::known_bug(473, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("replay_beside_silent_member");
 }
 
 TEST(Scripted, ASwitchoverJustAfterTheDisksHaveChangedKeepsThePair) {

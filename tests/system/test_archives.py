@@ -147,6 +147,32 @@ class Archives(FaultTest):
         other = self.restore_elsewhere(lab, "b")
         self.assertEqual(ask(self.connect(other, timeout_s=30), "next(numbers)"), 2)
 
+    def test_nor_is_one_that_has_been_put_back_to_an_older_copy(self):
+        lab, client = self.start_counter()
+        old = self.archive.with_name("old")
+        shutil.copytree(lab.state_folder("b") / "store", old, ignore=shutil.ignore_patterns("blank-*", "draft"))
+        self.assertEqual(ask(client, "next(numbers)"), 1)
+        time.sleep(1)  # for a touch of the record, which says how far each disk has come
+        wait_steady(lab)
+        self.end_replicas(lab)
+        with lab.disk("b") as folder:
+            shutil.rmtree(folder / "store")
+            shutil.copytree(old, folder / "store")
+        self.assert_refused(self.abreast(lab, "b", "save"), "has lost checkpoints")
+        self.save(lab, "a")
+
+    def test_nor_one_that_counts_only_because_etcd_has_been_rolled_back(self):
+        lab, client = self.start_counter()
+        wait_steady(lab)
+        before = lab.status()
+        lab.fault("snapshot arbiter")
+        lab.stop(before["backup"])
+        lab.wait_new_epoch(before, 15)
+        self.assertEqual(ask(client, "next(numbers)"), 1)
+        lab.fault("rollback arbiter")
+        lab.wait_for("the loss", lambda now: now["machines"][before["primary"]]["record_lost"], 20)
+        self.assert_refused(self.abreast(lab, before["backup"], "save"), "rolled back")
+
     def test_a_spare_names_the_machines_that_can_save(self):
         lab = self.start_lab(spares=1)
         backup = lab.status()["backup"]

@@ -1,7 +1,9 @@
 """The disks bring the service back though etcd has lost the record too, but only on an operator's word."""
 
+import os
 import time
 
+from lab.layout import MEMBERS
 from lab.single_faults import wait_steady
 from support.obliging import ask
 from test_power_cuts import SERVES_WITHIN_S, PowerCutTest
@@ -90,3 +92,30 @@ class DisksWithoutRecord(PowerCutTest):
             lab.fault(words)
         put_back[0]()
         self.assert_never_serves(lab)
+
+    def test_a_revival_is_refused_where_no_machine_that_answers_has_a_checkpoint(self):
+        lab, number = self.start_counter()
+        self.assertEqual(number(), 1)
+        wait_steady(lab)
+        for words in ("kill all", "wipe b"):
+            lab.fault(words)
+        self.boot(lab, *MEMBERS, "b")
+        self.wait_for_advice(lab, "b")
+        refused = lab.abreast("b", *REVIVE)
+        self.assertEqual(refused.returncode, 1)
+        self.assertIn("nothing to revive", refused.stderr)
+        lab.fault("restart")
+        self.assertEqual(number(), 2)
+
+    def test_disks_that_have_changed_places_are_revived(self):
+        lab, number = self.start_counter()
+        self.assertEqual(number(), 1)
+        lab.fault("kill all")
+        for old, new in (("a", "moved"), ("b", "a"), ("moved", "b")):
+            os.rename(lab.layout.disk(old), lab.layout.disk(new))
+        lab.fault("restart")
+        for machine in "ab":
+            self.wait_for_advice(lab, machine)
+        self.assert_succeeds(lab.abreast("a", *REVIVE))
+        self.wait_serving(lab)
+        self.assertEqual(ask(self.connect(lab), "next(numbers)"), 2)

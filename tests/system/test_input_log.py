@@ -1,11 +1,13 @@
 """With the input log, answers leave ahead of their checkpoint, and still outlast a power cut."""
 
 import ctypes
+import shutil
 import time
 from pathlib import Path
 
 from lab.layout import built
 from support import obliging
+from support.disks import hung_disk
 from support.obliging import ask
 from test_power_cuts import PowerCutTest
 from test_security_secrets import CARD_NUMBER
@@ -130,6 +132,58 @@ class Replays(InputLogTest):
         self.assertEqual(say(client, f"read {file}"), "old")
         self.cut_power(lab, lambda: file.write_text("new"))
         self.assertEqual(say(client, "last"), "old")
+
+
+class SeldomCheckpoints(InputLogTest):
+    """The log keeps the promises that checkpoints do, however far apart those are."""
+
+    def start_counting(self):
+        lab, client = self.start()
+        ask(client, COUNTER)
+        lab.checkpoint()
+        self.answer_by_log(lab, count := lambda: ask(client, "next(numbers)"))
+        return lab, count
+
+    def test_a_disk_whose_log_has_been_put_back_does_not_serve(self):
+        lab, count = self.start_counting()
+        [ring] = lab.state_folder("a").glob("store/*.inputs")
+        old = shutil.copy(ring, self.folder)
+        self.addCleanup(Path(old).unlink)
+        self.answer_by_log(lab, count)
+        time.sleep(1)  # for a touch of the record, which says how far each disk has come
+        for words in ("kill all", "wipe b"):
+            lab.fault(words)
+        with lab.disk("a") as folder:
+            shutil.copy(old, folder / "store")
+        lab.fault("restart")
+        status = lab.wait_for("a verdict", lambda now: now["serving"] or "an older copy" in lab.log("a"), 20)
+        self.assertFalse(status["serving"])
+
+    def test_the_status_says_that_it_serves(self):
+        lab, count = self.start_counting()
+        for _ in range(15):
+            count()
+            time.sleep(0.2)
+            self.assertNotIn("reach the disks", lab.status()["note"])
+
+    def test_a_disk_that_hangs_is_struck_within_the_promised_stall(self):
+        lab = self.start_lab(set=SELDOM)
+        with self.load(lab, hw_share=0, trickle=0, rate=200, connections=10):
+            lab.checkpoint()
+            lab.wait_for("the log", lambda now: now["protected"] and now["uses_input_log"], 30)
+            with hung_disk(lab, lab.status()["backup"]):
+                time.sleep(3)
+
+    def test_a_call_whose_pauses_depend_on_this_machines_pages_is_not_replayed(self):
+        lab, client = self.start()
+        ask(client, "exec('import mmap, time; table = mmap.mmap(-1, 80 << 20, mmap.MAP_PRIVATE)', globals())")
+        for _ in range(2):  # the first may be slow enough to cost the twin a checkpoint
+            ask(client, "table.__setitem__(slice(None, None, 4096), bytes(80 << 8))")
+            lab.checkpoint()
+        self.answer_by_log(lab, lambda: ask(client, "1"))
+        told = keep(client, "table.madvise(mmap.MADV_DONTNEED) or time.time()")
+        self.cut_power(lab, protected=False)
+        self.assertEqual(ask(client, "kept"), told)
 
 
 class UnreadCode(InputLogTest):

@@ -80,6 +80,24 @@ class LateDisks(PowerCutTest):
         lab.wait_for("the news", lambda _: "etcd has been rolled back" in lab.log(stale), SERVES_WITHIN_S)
         self.assertNotIn("Serving from", lab.log(stale))
 
+    def test_and_for_a_late_spare_that_alone_knows_of_the_strike(self):
+        lab, count = self.start_counter(spares=1)
+        lab.wait_warm(30)
+        wait_steady(lab)
+        before = lab.status()
+        for words in ("cut arbiter", "snapshot arbiter", f"kill {before['backup']}", "heal"):
+            lab.fault(words)
+        lab.wait_new_epoch(before, SERVES_WITHIN_S)
+        self.assertEqual(count(), 1)
+        wait_steady(lab, 30)
+        for words in ("kill all", f"wipe {before['primary']}", "rollback arbiter"):
+            lab.fault(words)
+        self.boot(lab, *MEMBERS, before["primary"], stale := before["backup"])
+        status = lab.wait_for("a verdict", lambda now: now["serving"] or "which is silent" in lab.log(stale), 20)
+        self.assertFalse(status["serving"])
+        lab.fault("restart")
+        lab.wait_for("the news", lambda _: "etcd has been rolled back" in lab.log(stale), SERVES_WITHIN_S)
+
     def lose_a_replica_with_etcd(self, role, beforehand=lambda lab: None):
         """The other waits for that machine, and then nothing is lost. Gives the other's log."""
         lab, count = self.start_counter()

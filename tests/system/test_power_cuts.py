@@ -11,10 +11,11 @@ import zlib
 from pathlib import Path
 from random import Random
 
-from lab import processes, redis_server
+from lab import power, processes, redis_server
 from lab.layout import built
 from lab.machines import STORAGE_KEY, write_toml
 from lab.single_faults import wait_steady
+from lab.state import State
 from support import ServiceAtFault, obliging
 from support.faults import FaultTest
 from support.obliging import ask
@@ -33,6 +34,12 @@ def is_left_out(machine, status):
     return status["serving"] and machine not in status["storage"]["disks_that_count"]
 
 
+def is_as_safe_as_it_gets(status):
+    """A pair in which only one replica has storage is not protected while that disk counts."""
+    primary = status["machines"].get(status["primary"]) or {}
+    return status["protected"] or primary.get("obstacle") == "replica_without_storage"
+
+
 class PowerCutTest(FaultTest):
     storage = None
     usual_s = 25
@@ -44,6 +51,13 @@ class PowerCutTest(FaultTest):
         lab.fault("restart")
         after = lab.wait_new_epoch(before, SERVES_WITHIN_S)
         return lab.wait_protected(PROTECTED_WITHIN_S) if protected else after
+
+    def boot(self, lab, *nodes, wrapper=()):
+        """Starts only those, from now on by way of `wrapper`."""
+        with State.edit(lab.layout) as state:
+            for node in nodes:
+                state.nodes[node].command[:0] = wrapper
+            power.restart(state, list(nodes))
 
     def copy_disk(self, lab, machine):
         """Gives a function that puts the copy back."""
@@ -180,6 +194,19 @@ class Stopping(PowerCutTest):
         lab.wait_new_epoch(before, SERVES_WITHIN_S)
         self.assertEqual(count(), 2)
 
+    def test_a_second_stop_succeeds_and_no_order_comes_back_with_a_snapshot_of_etcd(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        for _ in range(2):
+            self.assert_succeeds(lab.abreast("a", "stop", "--yes"))
+        for words in ("snapshot arbiter", "wipe arbiter", "restart"):
+            lab.fault(words)
+        lab.wait_for("the loss", lambda _: all("the disks have" in lab.log(machine) for machine in "ab"), 20)
+        time.sleep(1)  # for a look at the order
+        lab.fault("rollback arbiter")
+        wait_steady(lab, PROTECTED_WITHIN_S)
+        self.assertEqual((count(), lab.log("a").count("An operator stops")), (2, 1))
+
     def test_without_etcd_nothing_is_stopped(self):
         lab, count = self.start_counter()
         lab.fault("pause arbiter")
@@ -196,15 +223,19 @@ class Stopping(PowerCutTest):
 class Upkeep(PowerCutTest):
     def service_each(self, lab, change):
         """Restarts the machines in turn, with `change(machine, settings)` made to each one's file."""
+        wait_steady(lab, PROTECTED_WITHIN_S)
         for machine in "ba":
-            wait_steady(lab, PROTECTED_WITHIN_S)
             running = lab.state().nodes[machine].process
             lab.fault(f"stop {machine}")
             processes.wait_until_gone([running], 20)
             path = Path(lab.layout.configuration(machine))
             change(machine, settings := tomllib.loads(path.read_text()))
             write_toml(path, settings)
-            lab.restart(PROTECTED_WITHIN_S)
+            lab.fault("restart")
+            if machine == "b" and settings["storage"]["mode"] == "none":
+                lab.wait_for("the pair", is_as_safe_as_it_gets, PROTECTED_WITHIN_S)
+            else:
+                wait_steady(lab, PROTECTED_WITHIN_S)
 
     def give_key(self, lab, name):
         Path(lab.layout.file(name)).write_text(os.urandom(32).hex())
@@ -239,6 +270,42 @@ class Upkeep(PowerCutTest):
         for path in map(Path, map(lab.layout.configuration, "ab")):
             path.write_text(path.read_text().replace('mode = "none"', 'mode = "checkpoint"'))
         self.assert_never_serves(lab)
+
+
+class BackupWithoutStorage(PowerCutTest):
+    def start(self):
+        lab, count = self.start_counter()
+        wait_steady(lab)
+        backup = lab.status()["backup"]
+        lab.kill("backup")
+        path = Path(lab.layout.configuration(backup))
+        write_toml(path, tomllib.loads(path.read_text()) | {"storage": {"mode": "none"}})
+        lab.fault("restart")
+        status = lab.wait_for("the pair", is_as_safe_as_it_gets, PROTECTED_WITHIN_S)
+        self.assertEqual(count(), 1)
+        return lab, count, status
+
+    def test_its_takeover_does_not_give_up_the_only_disk(self):
+        lab, count, before = self.start()
+        lab.fault("kill primary")
+        lab.wait_for("the takeover", lambda now: now["primary"] == before["backup"])
+        time.sleep(1.5)
+        self.cut_power(lab, protected=False)
+        self.assertEqual((count(), before["protected"]), (2, False))
+
+    def test_it_answers_again_once_that_disk_is_back(self):
+        lab, count, before = self.start()
+        lab.fault("kill primary")
+        lab.wait_for("the note", lambda now: "has no storage" in now["machines"][before["backup"]]["note"])
+        lab.fault("restart")
+        self.assertEqual((count(), lab.status()["storage"]["disks_that_count"]), (2, [before["primary"]]))
+
+    def test_it_stops_with_the_rest(self):
+        lab, count, before = self.start()
+        self.assert_succeeds(lab.abreast(before["primary"], "stop", "--yes"))
+        for words in ("kill all", "restart"):
+            lab.fault(words)
+        self.assertEqual(count(), 2)
 
 
 class SlowDisks(PowerCutTest):
@@ -352,6 +419,17 @@ class BadDisks(PowerCutTest):
         for words in ("kill a,b", "wipe arbiter", "restart"):
             lab.fault(words)
         lab.wait_for("the machines", lambda status: all(status["machines"].values()))
+        refusal = lab.abreast("b", "create", "--yes")
+        self.assertEqual(refusal.returncode, 1)
+        self.assertRegex(refusal.stderr, "may still be on the disk of a")
+
+    def test_nor_on_a_machine_that_has_never_seen_the_service(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        wait_steady(lab)
+        for words in ("kill a,b", "wipe b", "wipe arbiter", "restart"):
+            lab.fault(words)
+        lab.wait_for("the machines", lambda now: all(now["machines"].values()) and "the disks have" in lab.log("a"), 20)
         refusal = lab.abreast("b", "create", "--yes")
         self.assertEqual(refusal.returncode, 1)
         self.assertRegex(refusal.stderr, "may still be on the disk of a")

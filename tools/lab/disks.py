@@ -104,8 +104,12 @@ def _repeat(step: Callable[[], bool], timeout_s: float) -> bool:
 
 
 def hold(layout: Layout, machines: list[str]) -> None:
-    """Their disks finish nothing more. Follow it with `cut_power`."""
+    """Their disks finish nothing more. Follow it with `let_go` or `cut_power`."""
     _signal(layout, machines, POWERED_BYTE, signal.SIGSTOP)
+
+
+def let_go(layout: Layout, machines: list[str]) -> None:
+    _signal(layout, machines, POWERED_BYTE, signal.SIGCONT)
 
 
 def cut_power(layout: Layout, machines: list[str]) -> None:

@@ -116,8 +116,10 @@ void note_disks(const std::optional<replica::Record>& record, Census& census) {
   for (const replica::Disk& disk : record->disks) census.disks.insert(disk.machine);
 }
 
-// Gives the addresses of the machines that the members know of.
-std::set<std::string> ask_members(const config::Config& config, Census& census) {
+// Gives the addresses of the machines that the members know of. Those of the spares that have
+// introduced themselves go to `spares`.
+std::set<std::string> ask_members(const config::Config& config, Census& census,
+                                  std::set<std::string>& spares) {
   io::Etcd etcd(config.arbiter, config.arbiter.timeout);
   std::vector<io::EtcdReply> replies = etcd.recall_everywhere(record_key(config));
   // Those that answered before most had were not all believed.
@@ -132,6 +134,7 @@ std::set<std::string> ask_members(const config::Config& config, Census& census) 
     for (const std::string& text : reply.notices) {
       auto notice = replica::decode_testimony(text);
       if (notice && notice->record) census.remembered.push_front(*notice->record);
+      if (notice && !notice->record) spares.insert(notice->witness.address);
     }
   }
   std::set<std::string> addresses;
@@ -199,14 +202,17 @@ std::set<std::string> find_at_same_address(const config::Config& config, const L
   return found;
 }
 
-// Those that answer name further machines, which are asked too.
+// Those that answer name further machines, which are asked too. A spare that nobody else names may
+// have gone for good, so its silence says nothing.
 void ask_machines(const config::Config& config, const std::set<std::string>& first,
-                  Census& census) {
+                  std::set<std::string> spares, Census& census) {
   const Doorbell doorbell;
   io::LinkBroker broker(config.link, &doorbell, /*listens=*/false);
   std::vector<std::string> asked;
+  std::vector<std::string> silent;
   size_t answered = 0;
   auto ask = [&](const std::string& address) {
+    spares.erase(address);
     auto parsed = config::SocketAddress::parse(address);
     if (!parsed || asked.size() == kMaxAsked || std::ranges::count(asked, address) != 0) return;
     broker.ask(*parsed, asked.size());
@@ -214,15 +220,15 @@ void ask_machines(const config::Config& config, const std::set<std::string>& fir
   };
   ask(config.link.address.text());
   std::ranges::for_each(first, ask);
+  const std::set<std::string> unnamed = spares;
+  std::ranges::for_each(unnamed, ask);
+  spares = unnamed;
   while (answered < asked.size()) {
     const auto [index, text, nothing_listens] = next_answer(broker, doorbell);
     ++answered;
     const bool is_here = index == 0;
     auto testimony = replica::decode_testimony(text.value_or(""));
-    if (!testimony && !nothing_listens && !is_here) {
-      census.silent.push_back(asked[index]);
-      census.silent_machines = true;
-    }
+    if (!testimony && !nothing_listens && !is_here) silent.push_back(asked[index]);
     if (!testimony || testimony->service_address != config.service.address.value) continue;
     std::ranges::for_each(testimony->acquaintances, ask);
     std::ranges::for_each(addresses_in(testimony->latest_seen), ask);
@@ -235,18 +241,22 @@ void ask_machines(const config::Config& config, const std::set<std::string>& fir
       census.holders.push_back(*testimony);
     }
   }
+  std::erase_if(silent, [&](const std::string& address) { return spares.contains(address); });
+  census.silent_machines = !silent.empty();
+  census.silent.insert(census.silent.end(), silent.begin(), silent.end());
 }
 
 Census take_census_from(const config::Config& config, std::set<std::string> addresses) {
   Census census;
-  addresses.merge(ask_members(config, census));
+  std::set<std::string> spares;
+  addresses.merge(ask_members(config, census, spares));
   // After a reboot and a loss of etcd, only the disk may know of the others.
-  const auto kept = replica::decode_record(read_kept_record(kept_record_file(config)));
-  addresses.merge(addresses_in(kept));
-  note_disks(kept, census);
+  census.kept = replica::decode_record(read_kept_record(kept_record_file(config)));
+  addresses.merge(addresses_in(census.kept));
+  note_disks(census.kept, census);
   for (const replica::Record& record : census.remembered) note_disks(record, census);
   if (config.in_fleet()) add_fleets_machines(config, addresses);
-  ask_machines(config, addresses, census);
+  ask_machines(config, addresses, std::move(spares), census);
   return census;
 }
 

@@ -14,6 +14,7 @@ namespace abreast::daemon {
 // What every member of etcd remembers, and what the machines say that anybody knows of.
 struct Census {
   std::deque<replica::Record> remembered;   // notices first, since those may be of long ago
+  std::optional<replica::Record> kept;      // on this machine's disk
   std::optional<replica::Testimony> own;    // this machine's, if it has the state
   std::vector<replica::Testimony> holders;  // of the others that have a state of this service
   std::vector<replica::Testimony> spares;   // of all that have none in memory, this one included

@@ -17,20 +17,23 @@ using Kind = io::EtcdRequest::Kind;
 constexpr uint64_t kReadId = UINT64_MAX;
 constexpr uint64_t kConfirmationId = UINT64_MAX - 1;
 
+// No service has been stopped and started again in less.
+constexpr Duration kFreshFor = StopWatch::kEndAfter;
+
 // Beside the record, like a notice, and so open to the same user of etcd. No name has a space.
 std::string order_key(const config::Config& config) { return record_key(config) + "  stop"; }
 
-bool applies_to(const std::string& order, const replica::Record* record) {
+bool applies_to(const std::string& order, const std::optional<replica::Record>& record) {
   uint64_t lineage = 0;
   uint64_t epoch = 0;
   if (!(std::istringstream(order) >> lineage >> epoch)) return false;
-  return record == nullptr || (record->lineage == lineage && record->epoch <= epoch);
+  return record && record->lineage == lineage && record->epoch <= epoch;
 }
 
 }  // namespace
 
 Time StopWatch::advance(Time now) {
-  if (!config_.storage.is_on()) return Time::max();
+  if (config_.in_fleet()) return Time::max();
   if (now >= next_request_at_) {
     next_request_at_ = now + kReadEvery;
     if (is_stopping()) {
@@ -38,7 +41,7 @@ Time StopWatch::advance(Time now) {
                                      .kind = Kind::kOverwrite,
                                      .new_value = order_ + " " + config_.link.address.text()});
     } else {
-      etcd_.submit(kReadId, {.key = order_key(config_)});
+      etcd_.submit(kReadId, {record_key(config_), Kind::kReadAround});
     }
   }
   return std::min(next_request_at_, ends_at_);
@@ -48,11 +51,21 @@ bool StopWatch::on_reply(uint64_t id, const io::EtcdReply& reply, const replica:
                          Time now) {
   if (id != kReadId) return id == kConfirmationId;
   if (reply.outcome == io::EtcdReply::Outcome::kUnknown || is_stopping()) return true;
-  const bool is_new = version_ && reply.version > *version_;
-  version_ = reply.version;
-  if (is_new && applies_to(reply.value.value_or(""), record)) {
+  const auto value_of = [&](const std::string& key) {
+    return reply.listing.contains(key) ? reply.listing.at(key) : "";
+  };
+  const Reading before = std::exchange(
+      last_,
+      {replica::decode_record(value_of(record_key(config_))), value_of(order_key(config_)), now});
+  const std::string& order = last_.order;
+  if (order == before.order || !applies_to(order, before.record)) return true;
+  // A fresh order outlasts a switchover, or only some of the machines would end.
+  const bool holds =
+      now < before.at + kFreshFor ||
+      (applies_to(order, last_.record) && (record == nullptr || applies_to(order, *record)));
+  if (holds && last_.record && !last_.record->disks.empty()) {
     spdlog::info("An operator stops the service. It carries on when its machines next start.");
-    order_ = reply.value.value_or("");
+    order_ = order;
     next_request_at_ = now;
     ends_at_ = now + kEndAfter;
   }

@@ -15,7 +15,8 @@ namespace abreast::daemon {
 // The exit status of a process that was ordered to stop, after which systemd doesn't restart it.
 inline constexpr int kStoppedStatus = 3;
 
-// A running machine's side. An order that was there when it started is not meant for it.
+// A running machine's side, whether or not that has storage. An order stays in etcd for ever, so it
+// is obeyed only if it has appeared beside a record that the machine had read before.
 class StopWatch {
  public:
   static constexpr Duration kReadEvery = 400ms;
@@ -33,17 +34,24 @@ class StopWatch {
   bool must_end(Time now) const { return now >= ends_at_; }
 
  private:
+  struct Reading {
+    std::optional<replica::Record> record;
+    std::string order;
+    Time at{};
+  };
+
   const config::Config& config_;
   io::EtcdWorker& etcd_;
   Time next_request_at_{};
-  std::optional<int64_t> version_;  // of the order's key, as last read
-  std::string order_;               // that it obeys
+  Reading last_;
+  std::string order_;  // that it obeys
   Time ends_at_ = Time::max();
 };
 
 // The operator's side. These throw Error if etcd can't be reached.
 
-// Gives the order's text. It is void for machines that have gone on to an epoch after `record`'s.
+// Gives the order's text. It is void for a machine that reads it late, in an epoch after
+// `record`'s.
 std::string order_stop(const config::Config& config, const replica::Record& record);
 // The link addresses of the machines that have taken that order, by their names.
 std::map<std::string, std::string> machines_stopping(const config::Config& config,

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "guest/core/chance.h"
+
 namespace abreast::guest {
 namespace {
 
@@ -31,10 +33,14 @@ void pause_call_for(int64_t duration_ns) {
     wait_for_next_batch();
 }
 
+// Most steps depend on which pages this machine has, and pages of zeros don't come back from a
+// disk.
 bool LongCall::count(int64_t bytes) {
   if ((bytes_left_ -= bytes) > 0) return false;
   bytes_left_ = kStepBytes;
+  chance::note_unrepeatable();
   wait_for_next_batch();
+  chance::note_unrepeatable();
   return true;
 }
 

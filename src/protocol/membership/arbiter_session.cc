@@ -91,7 +91,8 @@ void ArbiterSession::write() {
                          .least_version = version_,
                          .next = encode_record(next_.value_or(record_))};
   request.least_tally = tally_;
-  if (saved_.batch != 0) request.saved = encode_saved_notice({self_.name, record_.lineage, saved_});
+  if (saved_.batch != 0)
+    request.saved = encode_saved_notice({self_.name, record_.lineage, saved_, logged_batch_});
   request.is_decisive = next_ || wanted_since_;
   request.send_by = clocks_.now + kWriteLeavesWithin;
   if (record_.names(self_)) {

@@ -62,6 +62,7 @@ class ArbiterSession {
   void touch_now() { asked_at_ = Time::min(); }
   // For the SavedNotice of each write from now on.
   void note_saved(const store::Position& position) { saved_ = position; }
+  void note_logged(uint64_t batch) { logged_batch_ = batch; }
   const store::Position& saved() const { return saved_; }
 
   // While writes are held, it only looks at the record. Nothing vouches for this replica then.
@@ -177,6 +178,7 @@ class ArbiterSession {
   const Member self_;
   Record record_;
   store::Position saved_;
+  uint64_t logged_batch_ = 0;
   int64_t version_;
   // Its own, since the last restoration. The partner's writes may hide a rollback from the version.
   int64_t tally_ = 0;

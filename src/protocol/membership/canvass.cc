@@ -23,6 +23,7 @@ constexpr Duration kLeasesEndWithin = 1s;
 // From an arbiter's return until a lone primary has found its record lost, and said so there.
 constexpr Duration kNoticeIsPostedWithin = 600ms;
 constexpr Duration kRenewNoticeEvery = 2s;  // the arbiter may lose that too
+constexpr Duration kRenewIntroductionEvery = 20s;
 // Each costs a member of etcd some milliseconds.
 constexpr Duration kInspectEvery = 10s;
 constexpr Duration kInspectionTakes = 1s;
@@ -172,8 +173,10 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   if (reply.id == notice_id_) {
     if (succeeded && !introducing_to_) next_notice_ = clocks_.now + kRenewNoticeEvery;
     if (succeeded) introduced_to_ = introducing_to_;
+    if (succeeded) renew_introduction_at_ = clocks_.now + kRenewIntroductionEvery;
     return true;
   }
+  if (succeeded) version_read_ = reply.version;
   if (auto routine = std::ranges::find(inspections_, reply.id, &Inspection::id);
       routine != inspections_.end()) {
     if (reply.life) lives_.note(reply.member_id, *reply.life, routine->asked_at, clocks_.now);
@@ -338,12 +341,18 @@ void Canvass::post_notice(Testimony own) {
 }
 
 void Canvass::introduce(const Member& self) {
-  if (session_ || !stands_by_for_ || stands_by_for_ == introduced_to_ ||
-      clocks_.now < next_introduction_)
-    return;
+  const bool is_known = stands_by_for_ == introduced_to_ && clocks_.now < renew_introduction_at_;
+  if (session_ || !stands_by_for_ || is_known || clocks_.now < next_introduction_) return;
   next_introduction_ = clocks_.now + kAskEvery;
   introducing_to_ = stands_by_for_;
-  post({.witness = self, .service_address = settings_.service_address.value});
+  post({.witness = self,
+        .service_address = settings_.service_address.value,
+        .last_read = std::pair(stands_by_for_->first, version_read_)});
+}
+
+void Canvass::miss_record() {
+  const bool had_disks = latest_seen_ && !latest_seen_->disks.empty();
+  stands_by_for_ = had_disks ? std::optional(Era{}) : std::nullopt;
 }
 
 void Canvass::post(const Testimony& notice) {

@@ -61,9 +61,13 @@ class Canvass {
   // A replica whose record is lost says so at the arbiter, where others will look for it.
   bool notice_is_due() const;
   void post_notice(Testimony own);
-  // No record names a spare, though it reads each. So it leaves its address in a notice, once for
-  // each history of a pair. Call it in each round, unless in a fleet.
+  // No record names a spare, though it reads each. So it leaves its address in a notice, for
+  // each history of a pair, and renews that to show that it lives. Call it in each round, unless in
+  // a fleet.
   void introduce(const Member& self);
+  // The arbiter has no record. If the last had disks, a spare introduces itself all the same, so
+  // that no command on another machine takes the service for a new one.
+  void miss_record();
 
  private:
   // What that says in a later life.
@@ -145,6 +149,8 @@ class Canvass {
   std::optional<Era> introducing_to_;  // by the last notice, if that was an introduction
   std::optional<Era> introduced_to_;
   Time next_introduction_{};
+  Time renew_introduction_at_{};
+  int64_t version_read_ = 0;  // of the record, in the last reply
 };
 
 }  // namespace abreast::replica

@@ -20,6 +20,7 @@ void DiskRoll::on_partner(const Member& partner, Time now) {
   // If nothing is stored, it is sent no clearance, and says nothing of its disk.
   partners_.saved = {.state = holds_output() ? DiskHealth::kCatchingUp : DiskHealth::kNone};
   partners_.taken_at = now;
+  partner_was_dismissed_ = false;
 }
 
 void DiskRoll::on_partner_gone() {
@@ -72,6 +73,11 @@ bool DiskRoll::have_saved(uint64_t batch) const {
          (!partners_.is_awaited || partners_.saved.position.batch >= batch);
 }
 
+bool DiskRoll::lacks_storage() const {
+  return holds_output() && !partners_.member.name.empty() &&
+         (own_.saved.state == DiskHealth::kNone || partners_.saved.state == DiskHealth::kNone);
+}
+
 // To strike a disk helps only if the other does better.
 bool DiskRoll::stays(const Seat& seat, const Seat& other, Time now) {
   if (!seat.is_listed) return seat.is_ready();
@@ -91,12 +97,13 @@ std::vector<Disk> DiskRoll::wanted(const Record& record, Time now) const {
                                     : Disk{member.name, member.address, seat->saved.position});
   }
   std::ranges::sort(disks, {}, &Disk::machine);
-  // The last disk goes only if an operator has turned storage off.
-  const bool has_storage =
-      own_.saved.state != DiskHealth::kNone || partners_.saved.state != DiskHealth::kNone;
+  // The last disk goes only if an operator has turned storage off, and never by a failure.
+  const bool is_turned_off = own_.saved.state == DiskHealth::kNone &&
+                             partners_.saved.state == DiskHealth::kNone &&
+                             (!partners_.member.name.empty() || partner_was_dismissed_);
   const bool awaits_joiner = partners_.is_sound() && !stays(partners_, own_, now) &&
                              now < partners_.taken_at + kJoinersDiskComesWithin;
-  return (disks.empty() && has_storage) || awaits_joiner ? record.disks : disks;
+  return (disks.empty() && !is_turned_off) || awaits_joiner ? record.disks : disks;
 }
 
 }  // namespace abreast::replica

@@ -55,6 +55,8 @@ class DiskRoll {
   // The backup, or a joiner that has been sent a cut.
   void on_partner(const Member& partner, Time now);
   void on_partners(const Saved& saved) { partners_.saved = saved; }
+  // An operator is taking the partner's machine out of service.
+  void on_partner_leaving() { partner_was_dismissed_ |= partners_.is_listed; }
   void on_partner_gone();
 
   // `is_settled` unless a swap's outcome is unknown. `last_cut` is a batch.
@@ -63,7 +65,10 @@ class DiskRoll {
   bool both_count() const { return own_.counts() && partners_.counts() && are_all_present_; }
   // After update(): this disk could replay as far as that. cleared_batch() takes no account of it.
   void clear_by_log(uint64_t batch);
-  uint64_t partners_log_needs() const { return partners_.saved.log_needs; }
+  // From a checkpoint of that batch. See InputLog::needs_checkpoint_of().
+  bool logs_lead_on_from(uint64_t batch, uint64_t own_log_needs) const {
+    return both_count() && std::max(own_log_needs, partners_.saved.log_needs) <= batch;
+  }
   const Clearance& clearance() const { return clearance_; }
   uint64_t cleared_batch() const { return clearance_.through(partners_.saved.position.batch); }
   bool holds_output() const { return clearance_.without_backups_disk != UINT64_MAX; }
@@ -76,6 +81,8 @@ class DiskRoll {
   // Of a disk that could count and doesn't: the primary's, or else the partner's.
   std::optional<DiskHealth> own_absence() const { return own_.absence(); }
   std::optional<DiskHealth> partners_absence() const { return partners_.absence(); }
+  // One of the two has no storage, so it would answer nobody after the other's loss.
+  bool lacks_storage() const;
 
  private:
   struct Seat {
@@ -100,6 +107,7 @@ class DiskRoll {
   Seat partners_;
   Clearance clearance_;
   bool are_all_present_ = false;
+  bool partner_was_dismissed_ = false;  // until the next comes
 };
 
 }  // namespace abreast::replica

@@ -103,7 +103,7 @@ TEST_F(DiskRollTest, TheLastDiskIsNeverStruckNorOneOfTwoThatAreSlow) {
   EXPECT_EQ(wanted(), "b");
 }
 
-TEST_F(DiskRollTest, APrimaryWithoutStorageReliesOnItsBackupsDiskAndAloneOnNone) {
+TEST_F(DiskRollTest, APrimaryWithoutStorageReliesOnItsBackupsDiskAndWaitsIfThatIsLost) {
   list("b");
   pair();
   set(0, kNone, 20, kPrompt);
@@ -111,6 +111,25 @@ TEST_F(DiskRollTest, APrimaryWithoutStorageReliesOnItsBackupsDiskAndAloneOnNone)
   roll_.on_partner_gone();
   update();
   EXPECT_EQ(roll_.cleared_batch(), 0);
+  EXPECT_EQ(wanted(), "b");
+}
+
+TEST_F(DiskRollTest, TheLastDiskGoesOnceAnOperatorTakesItsMachineOut) {
+  list("b");
+  pair();
+  set(0, kNone, 20, kPrompt);
+  EXPECT_TRUE(roll_.lacks_storage());
+  roll_.on_partner_leaving();
+  EXPECT_EQ(wanted(), "b");
+  roll_.on_partner_gone();
+  update();
+  EXPECT_EQ(wanted(), "");
+}
+
+TEST_F(DiskRollTest, OrOnceNeitherReplicaHasStorage) {
+  list("b");
+  pair();
+  set(0, kNone, 0, kNone);
   EXPECT_EQ(wanted(), "");
 }
 

@@ -22,6 +22,7 @@ enum class Obstacle : uint8_t {
   kDiskStruck,
   kBackupFailsServer,
   kTwinHasDrifted,
+  kReplicaWithoutStorage,
 };
 
 // The backup then sends what it releases by way of the primary, without being told to.
@@ -34,7 +35,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 15> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 16> kObstacleWords = {{
     {"none", ""},
     {"backup_untested",
      "The backup has yet to show that it can reach the clients, and be dialled."},
@@ -73,6 +74,9 @@ inline constexpr std::array<ObstacleWords, 15> kObstacleWords = {{
      "The twins' memory differs so much that a takeover would be slow. The backup's is kept, since "
      "a "
      "thread may have hung on the primary. If the server works as it should, restart the backup."},
+    {"replica_without_storage",
+     "One replica has no storage, so after the other's loss no answer could leave until that was "
+     "back. Give both machines the same storage.mode."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {

@@ -8,6 +8,8 @@
 
 namespace abreast::replica {
 
+constexpr const char* kNoDiskCounts = "no machine that answers has a disk that counts";
+
 RecordFromDisks::RecordFromDisks(std::optional<Record> found, const std::vector<Record>& remembered,
                                  std::vector<Testimony> spares)
     : found_(std::move(found)), spares_(std::move(spares)), latest_(found_) {
@@ -35,6 +37,10 @@ std::optional<std::string> RecordFromDisks::silent_claimant() const {
   return silent.empty() ? std::nullopt : std::optional(silent.begin()->first);
 }
 
+bool RecordFromDisks::may_revive(const Testimony& spare) const {
+  return spare.cannot_revive != 0 && spare.cannot_revive != latest_.value().lineage;
+}
+
 bool RecordFromDisks::has_kept_latest(const std::string& machine) const {
   return std::ranges::any_of(spares_, [&](const Testimony& spare) {
     return spare.witness.name == machine && spare.latest_seen &&
@@ -47,8 +53,7 @@ std::optional<std::string> RecordFromDisks::doubt() const {
   const Record& latest = latest_.value();
   if (latest == found_) {
     const std::optional<std::string> silent = silent_claimant();
-    return silent ? fmt::format("{} is silent", *silent)
-                  : "no machine that answers has a disk that counts";
+    return silent ? fmt::format("{} is silent", *silent) : kNoDiskCounts;
   }
   std::vector<std::string> named{latest.primary.name};
   if (latest.backup) named.push_back(latest.backup->name);
@@ -64,6 +69,17 @@ std::optional<std::string> RecordFromDisks::doubt() const {
     if (theirs && theirs->lineage != latest.lineage && !latest.replaces(*theirs))
       return fmt::format("{} knows of another history", spare.witness.name);
   }
+  const auto counts = [&](const Testimony& spare) {
+    return latest.disk_of(spare.witness.name) != nullptr && may_revive(spare);
+  };
+  if (std::ranges::none_of(spares_, counts)) return kNoDiskCounts;
+  const auto by_progress = [&](const Testimony& spare) {
+    const bool is_of_latest = spare.latest_seen && spare.latest_seen->lineage == latest.lineage;
+    return std::pair(is_of_latest ? spare.checkpoint : std::nullopt, counts(spare));
+  };
+  if (const auto furthest = std::ranges::max_element(spares_, {}, by_progress); !counts(*furthest))
+    return fmt::format("{} has a later checkpoint than any disk that counts",
+                       furthest->witness.name);
   return std::nullopt;
 }
 
@@ -81,8 +97,9 @@ Record RecordFromDisks::revived() const {
   Record record = restored();
   record.reason = kRevivedReason;
   record.disks.clear();
-  for (const Testimony& spare : spares_)
-    record.disks.push_back({spare.witness.name, spare.witness.address});
+  for (const Testimony& spare : spares_) {
+    if (may_revive(spare)) record.disks.push_back({spare.witness.name, spare.witness.address});
+  }
   return record;
 }
 

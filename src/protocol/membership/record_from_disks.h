@@ -3,7 +3,9 @@
 //
 // Only a machine that a record names can write the next, and each machine keeps the last that it
 // has seen. So a record is provably the last if all the machines that it names have kept that very
-// one. A machine with an earlier one may have gone on and then lost its disk.
+// one. A machine with an earlier one may have gone on and then lost its disk. No answer waits until
+// a record has been kept, but each waits for a checkpoint. So a disk that came to count by a record
+// which nobody has kept shows that by its checkpoint.
 // journal/bug-210-no-disk-could-serve-once-etcd-had-lost-the-record.md
 #pragma once
 
@@ -26,11 +28,12 @@ class RecordFromDisks {
 
   // From which the latest listed disk brings the service back, with its connections.
   Record restored() const;
-  // From which the latest disk of those that answered revives it.
+  // From which the latest disk of those that answered revives it. It lists none if none could.
   Record revived() const;
 
  private:
   std::optional<std::string> silent_claimant() const;
+  bool may_revive(const Testimony& spare) const;
   bool has_kept_latest(const std::string& machine) const;
 
   const std::optional<Record> found_;

@@ -58,6 +58,16 @@ TEST_F(FromDisks, NorIfANoticeTellsOfALaterRecord) {
   EXPECT_NE(doubt_of({std::nullopt, {last}, {spare("a", first), spare("b", first)}}), "");
 }
 
+TEST_F(FromDisks, NorIfADiskThatItDoesNotListIsTheFurthest) {
+  Record kept = last;
+  kept.disks.pop_back();
+  std::vector<Testimony> spares{spare("c", kept), spare("a", kept)};
+  spares[0].checkpoint = spares[1].checkpoint = {0, 2, 10};
+  EXPECT_EQ(doubt_of({std::nullopt, {}, spares}), "");
+  spares[0].checkpoint = {0, 2, 11};
+  EXPECT_THAT(doubt_of({std::nullopt, {}, spares}), HasSubstr("c has a later checkpoint"));
+}
+
 TEST_F(FromDisks, NorBesideAnotherHistory) {
   Record other = first;
   other.lineage = 2;
@@ -70,6 +80,16 @@ TEST_F(FromDisks, ARevivalListsOnlyTheDisksThatAreThere) {
   EXPECT_NE(doubt_of(disks), "");
   EXPECT_EQ(disks.revived().disks, (std::vector<Disk>{{"b", "b"}}));
   EXPECT_EQ(disks.revived().reason, kRevivedReason);
+}
+
+TEST_F(FromDisks, AndOfThoseOnlyTheOnesThatMayHaveACheckpoint) {
+  std::vector<Testimony> spares{spare("a", last), spare("b", last), spare("c", last)};
+  spares[0].cannot_revive = 0;
+  spares[1].cannot_revive = last.lineage + 1;
+  spares[2].cannot_revive = last.lineage;
+  const RecordFromDisks disks(std::nullopt, {}, spares);
+  EXPECT_THAT(doubt_of(disks), HasSubstr("a disk that counts"));
+  EXPECT_EQ(disks.revived().disks, (std::vector<Disk>{{"b", "b"}}));
 }
 
 TEST_F(FromDisks, NothingIsWrittenOverARecordFromWhichADiskCanServe) {

@@ -17,6 +17,11 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   if (json.contains("stored")) testimony.stored = json.at("stored").get<store::Position>();
   if (json.contains("versions")) testimony.versions = json.at("versions").get<Versions>();
   testimony.is_undecided = json.value("undecided", false);
+  testimony.makes_way = json.value("makes_way", false);
+  if (json.contains("cannot_revive"))
+    testimony.cannot_revive = json.at("cannot_revive").get<uint64_t>();
+  if (json.contains("checkpoint")) json.at("checkpoint").get_to(testimony.checkpoint.emplace());
+  if (json.contains("last_read")) json.at("last_read").get_to(testimony.last_read.emplace());
   testimony.disk_is_ahead = json.value("disk_ahead", false);
   json.at("serves").get_to(testimony.serves);
   json.at("awaited_restoration").get_to(testimony.awaited_restoration);
@@ -42,6 +47,10 @@ std::string encode_testimony(const Testimony& testimony) {
   if (testimony.stored) json["stored"] = *testimony.stored;
   if (testimony.answers) json["answers"] = true;
   if (testimony.is_undecided) json["undecided"] = true;
+  if (testimony.makes_way) json["makes_way"] = true;
+  if (testimony.cannot_revive) json["cannot_revive"] = *testimony.cannot_revive;
+  if (testimony.checkpoint) json["checkpoint"] = *testimony.checkpoint;
+  if (testimony.last_read) json["last_read"] = *testimony.last_read;
   if (testimony.disk_is_ahead) json["disk_ahead"] = true;
   if (testimony.latest_seen) json["latest_seen"] = *testimony.latest_seen;
   if (testimony.found) json["found"] = *testimony.found;
@@ -53,10 +62,18 @@ std::optional<Testimony> decode_testimony(std::string_view text) {
   return parse_json<Testimony>(text);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedNotice, machine, lineage, position)
+void from_json(const nlohmann::json& json, SavedNotice& notice) {
+  json.at("machine").get_to(notice.machine);
+  json.at("lineage").get_to(notice.lineage);
+  json.at("position").get_to(notice.position);
+  notice.logged_batch = json.value("logged", uint64_t{0});
+}
 
 std::string encode_saved_notice(const SavedNotice& notice) {
-  return json_text(nlohmann::json(notice));
+  nlohmann::json json = {
+      {"machine", notice.machine}, {"lineage", notice.lineage}, {"position", notice.position}};
+  if (notice.logged_batch != 0) json["logged"] = notice.logged_batch;
+  return json_text(json);
 }
 
 std::optional<SavedNotice> decode_saved_notice(std::string_view text) {

@@ -24,6 +24,14 @@ struct Testimony {
   // By a spare of a service that is down: what it could bring back, or that it can't tell yet.
   std::optional<store::Position> stored;
   bool is_undecided = false;
+  bool makes_way = false;  // its disk has the latest state, but it can't bring that back
+  // It has no checkpoint of this lineage that it could load, or with 0 none of any.
+  std::optional<uint64_t> cannot_revive;
+  // Its last checkpoint, whether or not its disk counts, if that is of the lineage of
+  // `latest_seen`.
+  std::optional<store::Position> checkpoint;
+  // In a spare's introduction: the lineage and the version of the record that it had last read.
+  std::optional<std::pair<uint64_t, int64_t>> last_read;
   bool disk_is_ahead = false;  // it has a checkpoint of an epoch that the arbiter has forgotten
   std::optional<Versions> versions;
 };
@@ -36,7 +44,8 @@ std::optional<Testimony> decode_testimony(std::string_view text);
 struct SavedNotice {
   std::string machine;
   uint64_t lineage = 0;
-  store::Position position;  // that its disk had synced
+  store::Position position;   // of the checkpoint that its disk had synced
+  uint64_t logged_batch = 0;  // likewise the last of its input log, if that led on from there
 };
 
 std::string encode_saved_notice(const SavedNotice& notice);

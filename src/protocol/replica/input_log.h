@@ -35,7 +35,11 @@ class InputLog {
   void end_run();
 
   // The batch that a checkpoint must include for the log to be of use, or else UINT64_MAX.
-  uint64_t needs_checkpoint_of() const { return run_ ? run_->first_batch - 1 : UINT64_MAX; }
+  // A log that is late is of none. Checkpoints then follow at once, and show whether the disk is
+  // slow.
+  uint64_t needs_checkpoint_of() const {
+    return run_ && !disk_.log_is_late() ? run_->first_batch - 1 : UINT64_MAX;
+  }
   // How far this disk could replay, if no checkpoint beyond that batch is counted on. Or 0.
   uint64_t synced_through(uint64_t checkpoints_batch = UINT64_MAX) const;
 

@@ -65,6 +65,7 @@ Time Node::advance_role() {
   replica_.disk.advance();
   replica_.crash_trial.on_saved(replica_.disk.saved().position.batch);
   if (replica_.session) replica_.session->note_saved(replica_.disk.saved().position);
+  if (replica_.session) replica_.session->note_logged(replica_.disk.logged_batch());
   if (replica_.canvass.disk_has_taken_over()) {
     role_->yield_to_disk();
     change_role();
@@ -178,10 +179,10 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
   if (replica_.switchover.under_way()) return "A switchover is under way already.";
   Status now = status();
   // Handing over is the cure for a primary that has lost the arbiter, or that can't keep a backup.
-  const bool is_allowed = now.obstacle == Obstacle::kBackupOnTrial ||
-                          now.obstacle == Obstacle::kPrimaryWithoutArbiter ||
-                          now.obstacle == Obstacle::kDiskStruck ||
-                          now.obstacle == Obstacle::kUnlikeSettings;
+  const bool is_allowed =
+      now.obstacle == Obstacle::kBackupOnTrial ||
+      now.obstacle == Obstacle::kPrimaryWithoutArbiter || now.obstacle == Obstacle::kDiskStruck ||
+      now.obstacle == Obstacle::kReplicaWithoutStorage || now.obstacle == Obstacle::kUnlikeSettings;
   if (is_allowed && replica_.has_unlike_partner && !confirmed)
     return note_on(Obstacle::kUnlikeSettings);
   if (now.is_protected || is_allowed) {

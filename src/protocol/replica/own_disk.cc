@@ -33,6 +33,7 @@ void OwnDisk::start_over() {
   unsaved_.clear();
   aside_.clear();
   saved_ = {};
+  logged_batch_ = 0;
   set_awaited(false);
 }
 
@@ -124,12 +125,26 @@ void OwnDisk::advance() {
   if (!settings_.stores) return;
   const store::Status& status = environment_.store_status();
   if (status.saved_ticket >= first_ticket_) saved_.position = status.saved;
+  if (saved_.position.batch != 0) tries_to_load_ = 0;
+  if (settings_.logs_input) watch_log();
   while (!unsaved_.empty() && unsaved_.front().first <= status.saved_ticket) unsaved_.pop_front();
   const DiskHealth was = std::exchange(saved_.state, judge(status));
   if (saved_.state == was) return;
   if (saved_.state == DiskHealth::kFailing)
     environment_.log(fmt::format("This machine's disk is failing. {}", status.trouble));
   if (saved_.state == DiskHealth::kSlow) environment_.log("This machine's disk is slow.");
+}
+
+void OwnDisk::watch_log() {
+  const store::RingStatus ring = environment_.ring_status();
+  const bool leads_on = saved_.position.batch != 0 && ring.synced.run.follows(saved_.position);
+  logged_batch_ = leads_on ? ring.synced.last_batch : 0;
+  if (std::exchange(logged_bytes_, ring.written_bytes) != ring.written_bytes || !ring.has_unsynced)
+    log_moved_at_ = clocks_.awake;
+}
+
+bool OwnDisk::log_is_late() const {
+  return clocks_.awake > log_moved_at_ + tuning::kDiskIsLateAfter;
 }
 
 StorageStatus OwnDisk::status(const std::optional<Record>& record) const {

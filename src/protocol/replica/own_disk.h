@@ -54,13 +54,23 @@ class OwnDisk {
   void set_awaited(bool is_awaited);
   void advance();
 
+  // A recovery tries to load the checkpoint, or finds that it can't. Each try may take a new guest.
+  void note_try_to_load() { ++tries_to_load_; }
+  void note_loaded() { tries_to_load_ = 0; }
+  // Since the last that succeeded, or the last checkpoint that was saved.
+  uint64_t tries_to_load() const { return tries_to_load_; }
+
   const Saved& saved() const { return saved_; }
+  // The last batch that the input log has synced, if that leads on from saved(). Else 0.
+  uint64_t logged_batch() const { return logged_batch_; }
+  bool log_is_late() const;
   StorageStatus status(const std::optional<Record>& record) const;
 
  private:
   store::Manifest make_manifest(const Record& record, const Cut& cut,
                                 const std::vector<lockstep::Offset>& offsets);
   void tell_store(const store::Manifest& manifest);
+  void watch_log();
   DiskHealth judge(const store::Status& status);
   Duration time_for_writes(Duration step, uint64_t written_bytes);
 
@@ -86,6 +96,10 @@ class OwnDisk {
   Duration lateness_{};
   Time judged_at_{};  // by the awake clock
   bool is_slow_ = false;
+  uint64_t logged_batch_ = 0;
+  uint64_t logged_bytes_ = 0;
+  Time log_moved_at_{};  // as `moved_at_`
+  uint64_t tries_to_load_ = 0;
 };
 
 }  // namespace abreast::replica

@@ -12,10 +12,13 @@ void Primary::update_clearance() {
   OutputGate& gate = replica_.outflow.gate();
   disks_.on_own(replica_.disk.saved());
   disks_.update(record, !session_.swapping(), last_cut_.batch);
+  if (peer_ && peer_->last_ack().leaving == Leaving::kAsked) disks_.on_partner_leaving();
   disks_.clear_by_log(input_log_.synced_through());
   replica_.disk.set_awaited(disks_.awaits_own());
   gate.open_through(disks_.cleared_batch());
-  if (disks_.cleared_batch() > cleared_batch_ || gate.covered() <= cleared_batch_)
+  const bool logs_keep_up =
+      disks_.logs_lead_on_from(disks_.cleared_batch(), input_log_.needs_checkpoint_of());
+  if (disks_.cleared_batch() > cleared_batch_ || gate.covered() <= cleared_batch_ || logs_keep_up)
     cleared_at_ = replica_.clocks.awake;
   cleared_batch_ = disks_.cleared_batch();
   if (replica_.outflow.discards() && switchover_phase_ != SwitchoverPhase::kDemoted)
@@ -125,8 +128,7 @@ void Primary::log_batch(const wire::Consumed& consumed) {
 
 // Or it will, once the checkpoints that have been cut are on the disks.
 bool Primary::output_leaves_by_log() const {
-  return disks_.both_count() &&
-         std::max(input_log_.needs_checkpoint_of(), disks_.partners_log_needs()) <= last_cut_.batch;
+  return disks_.logs_lead_on_from(last_cut_.batch, input_log_.needs_checkpoint_of());
 }
 
 // When the disks next need a checkpoint.
@@ -245,6 +247,7 @@ void Primary::restart_saving() {
 }
 
 Obstacle Primary::disks_obstacle() const {
+  if (disks_.lacks_storage()) return Obstacle::kReplicaWithoutStorage;
   const std::optional<DiskHealth> absence =
       std::max(disks_.own_absence(), disks_.partners_absence());
   if (!absence || !disks_.holds_output()) return Obstacle::kNone;
@@ -262,6 +265,9 @@ void Primary::describe_disks(Status& status) const {
   status.note = replica_.disk.saved().state == DiskHealth::kFailing
                     ? "No answer can leave, since this machine's disk is failing and no other "
                       "counts. Give it room, or start a machine whose disk is sound."
+                : !replica_.settings.stores && !session_.record().backup
+                    ? "No answer can leave, since this machine has no storage, and the disk that "
+                      "counts is gone. Start another machine."
                     : "Waiting for a checkpoint to reach the disks.";
 }
 

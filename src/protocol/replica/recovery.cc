@@ -11,8 +11,15 @@ constexpr Duration kLeastSilence = 600ms;
 constexpr int kTouchesMissed = 2;
 constexpr Duration kAskEvery = 200ms;
 constexpr Duration kSpareAnswersWithin = 500ms;
+// A spare renews its introduction a few times in this. One that has not has gone for good.
+constexpr Duration kIntroductionLasts = 60s;
 constexpr size_t kMaxSparesAsked = 8;
 constexpr Duration kTestimonyLasts = 1s;
+// A disk that gives errors, or doesn't count, is done without soon. One that counts may only be
+// slow, and nothing else may show that the other is old.
+constexpr Duration kDiskAnswersWithin = 2s;
+constexpr Duration kDiskThatCountsAnswersWithin = 20s;
+constexpr uint64_t kTriesBeforeMakingWay = 2;
 constexpr Duration kClaimAgainAfter = 100ms;
 constexpr size_t kMaxClaims = 32;  // whose answers are awaited
 // A replica saves a checkpoint each second, and speaks by its clock in between. The clock must come
@@ -38,30 +45,30 @@ void Recovery::on_record(const Record& record, const ArbiterReply& reply, bool h
     version_ = reply.version;
     written_at_ = clocks_.now;
     has_notices_ = false;
-    later_record_.reset();
+    latest_.emplace(record, replica_.settings.name);
     witnesses_.clear();
     spares_.clear();
   }
   has_notices_ |= has_notices;
   for (const std::string& text : reply.notices) {
-    const std::optional<SavedNotice> saved = decode_saved_notice(text);
-    if (saved && saved->machine == replica_.settings.name && saved->lineage == record.lineage)
-      last_touch_ = std::max(last_touch_, saved->position);
+    latest_.value().read_notice(text);
     const std::optional<Testimony> notice = decode_testimony(text);
-    if (notice) note_if_later(notice->record);
     if (notice && !notice->record && notice->witness.address != replica_.settings.link_address &&
-        spares_.size() < kMaxSparesAsked)
-      spares_.try_emplace(notice->witness.address, Time::max());
+        spares_.size() < kMaxSparesAsked) {
+      const int64_t recent = version_ - 2 * (kIntroductionLasts / replica_.settings.touch_interval);
+      const auto& read = notice->last_read;
+      spares_.try_emplace(
+          notice->witness.address,
+          IntroducedSpare{notice->witness.name,
+                          read && read->first == record.lineage && read->second >= recent});
+    }
   }
-}
-
-void Recovery::note_if_later(const std::optional<Record>& record) {
-  if (record && record_ && record->is_later_than(*record_)) later_record_ = record;
 }
 
 void Recovery::open_store(const Record& record) {
   found_.reset();
-  last_touch_ = {};
+  opened_lineage_ = record.lineage;
+  opened_at_ = clocks_.awake;
   if (!replica_.settings.stores) return;
   std::vector<uint64_t> ended;
   ended.reserve(record.predecessors.size());
@@ -71,25 +78,34 @@ void Recovery::open_store(const Record& record) {
 
 void Recovery::on_testimony(const Testimony& testimony) {
   if (!record_ || testimony.service_address != replica_.settings.service_address.value) return;
-  note_if_later(testimony.record);
-  note_if_later(testimony.latest_seen);
+  latest_.value().hear(testimony);
   if (const auto spare = spares_.find(testimony.witness.address); spare != spares_.end())
-    spare->second = Time::min();
+    spare->second.has_answered = true;
   if (others().contains(testimony.witness.name))
     witnesses_[testimony.witness.name] = {clocks_.now, testimony};
 }
 
 void Recovery::testify(Testimony& testimony) const {
+  if (!replica_.settings.stores || (found_ && found_->condition == Condition::kEmpty)) {
+    testimony.cannot_revive = 0;
+  } else if (!is_looking_at_disk() && (!has_checkpoint() || cannot_load())) {
+    testimony.cannot_revive = opened_lineage_ != 0 || !found_ ? opened_lineage_ : std::nullopt;
+  }
   if (!replica_.settings.stores) return;
-  testimony.is_undecided = !found_ || !has_notices_;
+  const std::optional<Record>& seen = replica_.canvass.latest_seen();
+  if (has_checkpoint() && seen && seen->lineage == opened_lineage_)
+    testimony.checkpoint = stored_state().checkpoint;
+  testimony.is_undecided = is_looking_at_disk() || !has_notices_;
   if (testimony.is_undecided) return;
   testimony.disk_is_ahead = disk_is_ahead();
-  if (!own_flaw() && (!replay_.value().is_in_doubt() || is_revival()))
-    testimony.stored = replay_.value().position();
+  if (own_flaw()) return;
+  testimony.makes_way = cannot_load() || (replay_.value().is_in_doubt() && !is_revival());
+  if (!testimony.makes_way) testimony.stored = replay_.value().position();
 }
 
 void Recovery::advance() {
   if (step_ <= Step::kReady) watch();
+  watch_load();
   if (is_under_way() && step_ < Step::kClaiming) ask_witnesses();
   if (RollForward* under_way = replay()) {
     under_way->advance();
@@ -106,32 +122,65 @@ void Recovery::look_at_disk() {
   if (found->condition == Condition::kWhole) {
     auto input = replica_.environment.take_logged_input(found->mark.position);
     if (!input) return;
+    logged_batch_ = input->last_batch;
     replay_.emplace(replica_, found->mark, std::move(*input));
   }
   found_ = found;
   service_ = decode_description(found->description);
 }
 
+// It goes on looking after that, and a disk that answers late is heeded from then on.
+bool Recovery::is_looking_at_disk() const {
+  if (!replica_.settings.stores || found_) return false;
+  const bool may_count = !record_ || record_->disk_of(replica_.settings.name) != nullptr;
+  const bool is_failing = !replica_.environment.store_status().trouble.empty();
+  const Duration patience =
+      may_count && !is_failing ? kDiskThatCountsAnswersWithin : kDiskAnswersWithin;
+  return !opened_lineage_ || clocks_.awake < opened_at_ + patience;
+}
+
+bool Recovery::has_checkpoint() const {
+  return found_ && found_->condition == Condition::kWhole && service_;
+}
+
+StoredState Recovery::stored_state() const {
+  return {service().machine, found_.value().mark.position, logged_batch_, service().is_archive};
+}
+
+void Recovery::watch_load() {
+  const uint64_t bytes = step_ == Step::kLoading ? replica_.environment.resynced_bytes() : 0;
+  const bool is_due = step_ == Step::kReady || step_ == Step::kLoading;
+  if (std::exchange(loaded_bytes_, bytes) != bytes || !is_due) load_moved_at_ = clocks_.awake;
+}
+
+// It goes on trying, and the first machine to claim the service has it.
+bool Recovery::cannot_load() const {
+  return refusal_ || replica_.disk.tries_to_load() > kTriesBeforeMakingWay ||
+         clocks_.awake > load_moved_at_ + kDiskThatCountsAnswersWithin;
+}
+
 void Recovery::watch() {
   step_ = Step::kWatching;
   note_.clear();
-  if (record_ && !found_ && replica_.settings.stores) look_at_disk();
-  if (found_ && found_->condition >= Condition::kWrongKey) {
+  if (opened_lineage_ && !found_ && replica_.settings.stores) look_at_disk();
+  if (record_ && found_ && found_->condition >= Condition::kWrongKey) {
     return replica_.environment.fail(fmt::format(
         "The store in storage.folder cannot be opened, and has been left as it is: {} {}",
         found_->detail,
         found_->condition == Condition::kWrongKey ? "Give this machine the service's key."
                                                   : "Run that release."));
   }
-  if (!later_record_) later_since_ = clocks_.now;
+  if (!knows_later_record()) later_since_ = clocks_.now;
   if (!service_is_down()) return;
-  if (replica_.settings.stores && (!found_ || !has_notices_)) {
+  if (is_looking_at_disk() || (replica_.settings.stores && !has_notices_)) {
     note_ = "The service is down. Looking at this machine's disk.";
-  } else if (later_record_ && read_at_ < later_since_ + kLeastSilence) {
+  } else if (knows_later_record() && read_at_ < later_since_ + kLeastSilence) {
     note_ = "Another machine knows of a later record. Looking for it in etcd.";
   } else if (const std::optional<std::string> flaw = own_flaw()) {
     note_ = note_on(*flaw);
     if (found_ && found_->condition == Condition::kWhole) replica_.environment.preload_shadow();
+  } else if (refusal_) {
+    note_ = note_on(*refusal_);
   } else {
     ask_witnesses();
     note_ = reason_to_wait().value_or("");
@@ -154,27 +203,17 @@ std::string Recovery::note_on(const std::string& flaw) const {
 bool Recovery::disk_is_ahead() const {
   const std::optional<Record>& seen = replica_.canvass.latest_seen();
   const Record& record = seen && seen->is_later_than(record_.value()) ? *seen : record_.value();
-  const store::Position last_of_record{record.restoration, record.epoch, UINT64_MAX};
-  return found_ && found_->condition == Condition::kWhole && found_->mark.position > last_of_record;
+  return found_ && found_->condition == Condition::kWhole &&
+         is_ahead_of(found_->mark.position, record);
 }
 
 bool Recovery::arbiter_is_behind() const {
   const std::optional<Record>& seen = replica_.canvass.latest_seen();
-  const auto is_ahead = [&](const auto& entry) {
-    const Witness& witness = entry.second;
-    return witness.testimony.disk_is_ahead && witness.testimony.latest_seen == record_;
-  };
-  return later_record_ || (seen && seen->is_later_than(record_.value())) || disk_is_ahead() ||
-         std::ranges::any_of(witnesses_, is_ahead);
+  return latest_.value().arbiter_is_behind() || (seen && seen->is_later_than(record_.value())) ||
+         disk_is_ahead();
 }
 
-// An operator has given up what came after this state, and no checkpoint has been stored since.
-bool Recovery::is_revival() const {
-  if (service().is_archive) return true;
-  const Record& record = record_.value();
-  return record.reason == kRevivedReason &&
-         found_.value().mark.position.restoration < record.restoration;
-}
+bool Recovery::is_revival() const { return latest_.value().is_revival(stored_state()); }
 
 std::map<std::string, std::string> Recovery::others() const {
   std::map<std::string, std::string> all = record_.value().claimants();
@@ -189,9 +228,9 @@ void Recovery::ask_witnesses() {
   std::set<std::string> addresses;
   for (const auto& [name, address] : others()) addresses.insert(address);
   for (const std::string& address : replica_.canvass.acquaintances()) addresses.insert(address);
-  for (auto& [address, awaited_until] : spares_) {
+  for (auto& [address, spare] : spares_) {
     addresses.insert(address);
-    awaited_until = std::min(awaited_until, clocks_.now + kSpareAnswersWithin);
+    spare.answers_by = std::min(spare.answers_by, clocks_.now + kSpareAnswersWithin);
   }
   for (const std::string& address : addresses)
     replica_.environment.ask_machine(++replica_.last_request_id, address);
@@ -204,23 +243,19 @@ std::optional<std::string> Recovery::own_flaw() const {
            "`abreast restore-record` on any of them.";
   }
   if (!replica_.settings.stores) return "This machine has no storage.";
-  const Record& record = record_.value();
-  const store::Found& found = found_.value();
-  const store::Position& position = found.mark.position;
-  const Disk* listed = record.disk_of(replica_.settings.name);
-  if (found.condition == Condition::kDamaged) return "This machine's is damaged: " + found.detail;
-  if (found.condition == Condition::kForeign) return "This machine's is another service's.";
-  if (found.condition != Condition::kWhole) return "This machine's has no checkpoint.";
-  if (!service_ || service_->machine != replica_.settings.name)
-    return "This machine's is another machine's.";
-  if (listed == nullptr) return "This machine's has an older state.";
-  // A revival gives up what was stored before it, and nothing that has been stored since.
-  const bool touch_is_given_up = is_revival() && last_touch_.restoration < record.restoration;
-  if (position < listed->since || (position < last_touch_ && !touch_is_given_up))
-    return "This machine's has lost checkpoints, as if it had been put back to an older copy.";
+  if (!found_) {
+    const std::string& trouble = replica_.environment.store_status().trouble;
+    return trouble.empty() ? "This machine's does not answer."
+                           : "This machine's is failing: " + trouble;
+  }
+  if (found_->condition == Condition::kDamaged)
+    return "This machine's is damaged: " + found_->detail;
+  if (found_->condition == Condition::kForeign) return "This machine's is another service's.";
+  if (!has_checkpoint()) return "This machine's has no checkpoint.";
+  if (const auto flaw = latest_.value().flaw_of(stored_state())) return "This machine's " + *flaw;
   if (const std::string& damage = replay_.value().damage(); !damage.empty() && !is_revival())
     return "This machine's is damaged: " + damage;
-  return refusal_;
+  return std::nullopt;
 }
 
 bool Recovery::has_waited_enough() const {
@@ -250,9 +285,7 @@ std::optional<std::string> Recovery::reason_to_wait() const {
       return fmt::format("The service is down. {} is bringing it back from its disk.", name);
     }
   }
-  if (std::ranges::any_of(spares_, [&](const auto& spare) { return clocks_.now < spare.second; }))
-    return "The service is down. Asking the spares whether they know of a later record.";
-  if (std::optional<std::string> reason = reason_to_wait_for_members()) return reason;
+  if (std::optional<std::string> reason = reason_to_wait_for_bystanders()) return reason;
   if (clocks_.now < replica_.crash_trial.may_recover_at() && !is_restart_ordered()) {
     return "The server crashed again soon after it had come back. Waiting to try once more. "
            "`abreast restart` starts it anew on its files.";
@@ -260,20 +293,35 @@ std::optional<std::string> Recovery::reason_to_wait() const {
   return std::nullopt;
 }
 
-// A silent member is done without if each other machine shows by its disk that it has not gone on.
-std::optional<std::string> Recovery::reason_to_wait_for_members() const {
-  if (members_.has_heard_enough(clocks_.now)) return std::nullopt;
-  if (!members_.rest_are_silent(clocks_.now))
-    return "The service is down. Asking the members of etcd whether they know of a later record.";
-  if (is_revival() || has_waited_enough()) return std::nullopt;
+// A spare, or a member of the arbiter, may remember a later record. One that is silent is done
+// without if each other machine shows by its disk that it has not gone on.
+std::optional<std::string> Recovery::reason_to_wait_for_bystanders() const {
+  std::optional<std::string> silent;
+  for (const auto& [address, spare] : spares_) {
+    if (spare.has_answered) continue;
+    if (clocks_.now < spare.answers_by)
+      return "The service is down. Asking the spares whether they know of a later record.";
+    if (spare.stood_by_lately)
+      silent = fmt::format("the spare {0}, which is silent, may know that it went on. Start {0}",
+                           spare.name);
+  }
+  if (!members_.has_heard_enough(clocks_.now)) {
+    if (!members_.rest_are_silent(clocks_.now))
+      return "The service is down. Asking the members of etcd whether they know of a later record.";
+    silent =
+        "a member of etcd that is silent may know that it went on. Bring back or replace that "
+        "member";
+  }
+  if (!silent || is_revival() || has_waited_enough()) return std::nullopt;
   for (const auto& [name, address] : others()) {
     const auto found = witnesses_.find(name);
-    if (found != witnesses_.end() && found->second.testimony.stored) continue;
+    if (found != witnesses_.end() &&
+        (found->second.testimony.stored || found->second.testimony.makes_way))
+      continue;
     return fmt::format(
-        "The service is down. {0} shows no disk that counts, and a member of etcd that is silent "
-        "may know that it went on. Bring back or replace that member. Failing that, stop {0}, and "
+        "The service is down. {0} shows no disk that counts, and {1}. Failing that, stop {0}, and "
         "`abreast restore-record --revive` serves without it.",
-        name);
+        name, *silent);
   }
   return std::nullopt;
 }
@@ -283,7 +331,12 @@ void Recovery::refuse(const std::string& sentence) {
   step_ = Step::kWatching;
 }
 
+void Recovery::on_guest_unavailable() {
+  if (step_ == Step::kReady) replica_.disk.note_try_to_load();
+}
+
 void Recovery::load() {
+  replica_.disk.note_try_to_load();
   step_ = Step::kLoading;
   is_restart_ = replica_.settings.restarts_server && replica_.crash_trial.state_cannot_go_on();
   note_ = "Loading the service from this machine's disk.";
@@ -295,6 +348,7 @@ bool Recovery::is_restart_ordered() const {
 }
 
 void Recovery::on_loaded() {
+  replica_.disk.note_loaded();
   if (replay_.value().is_empty()) return claim_or_restart();
   step_ = Step::kReplaying;
   take_up_checkpoint();
@@ -305,7 +359,7 @@ void Recovery::on_loaded() {
 
 // The disk keeps the old state until it has a whole one of the new server's.
 void Recovery::claim_or_restart() {
-  if (later_record_) return fail("Another machine has gone on with the service.");
+  if (knows_later_record()) return fail("Another machine has gone on with the service.");
   if (step_ != Step::kRestarting && (is_restart_ || is_restart_ordered())) {
     is_restart_ = true;
     step_ = Step::kRestarting;
@@ -352,8 +406,14 @@ void Recovery::claim() {
 
 bool Recovery::on_reply(const ArbiterReply& reply) {
   if (members_.on_reply(reply, clocks_.now)) {
-    note_if_later(decode_record(reply.text.value_or("")));
+    latest_.value().hear_of(decode_record(reply.text.value_or("")));
     return true;
+  }
+  // The arbiter has no record, and an operator's command will ask what this disk has.
+  if (reply.outcome != ArbiterReply::Outcome::kUnknown && !reply.text) {
+    replica_.canvass.miss_record();
+    if (!opened_lineage_)
+      open_store({.lineage = replica_.canvass.latest_seen().value_or(Record{}).lineage});
   }
   if (step_ != Step::kClaiming) return step_ > Step::kClaiming;
   // A read may show the old record though a claim is about to land.

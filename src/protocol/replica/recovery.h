@@ -4,13 +4,15 @@
 // fails if the list has changed. So the claim is safe at any time, provided that the disk has lost
 // nothing and the arbiter forgotten nothing. All the asking and waiting here is for those two, and
 // to leave the service to a replica that lives. Any machine of the record may know better, so each
-// must be heard, however late. So may one member of the arbiter.
+// must be heard, however late. So may one member of the arbiter. In return a machine that can't
+// serve says so, whatever its disk does, and keeps nobody waiting.
 // journal/coming-back-from-a-disk.md
 #pragma once
 
 #include <deque>
 #include <map>
 
+#include "protocol/membership/latest_state.h"
 #include "protocol/membership/member_poll.h"
 #include "protocol/replica/roll_forward.h"
 
@@ -49,6 +51,8 @@ class Recovery {
   // At kReady: one of these two. The guest must never have run nor been fed, and the link be down.
   void load();
   void refuse(const std::string& sentence);
+  // The guest that the checkpoint needs could not be had this time.
+  void on_guest_unavailable();
   void on_loaded();
   // Null unless it is replaying.
   RollForward* replay() { return step_ == Step::kReplaying ? &*replay_ : nullptr; }
@@ -62,10 +66,23 @@ class Recovery {
     Testimony testimony;
   };
 
+  // One that has left its address beside the record.
+  struct IntroducedSpare {
+    std::string name;
+    bool stood_by_lately = false;  // when the record was last written
+    bool has_answered = false;
+    Time answers_by = Time::max();
+  };
+
   void open_store(const Record& record);
-  void note_if_later(const std::optional<Record>& record);
+  bool knows_later_record() const { return latest_ && latest_->knows_later_record(); }
   void watch();
   void look_at_disk();
+  bool is_looking_at_disk() const;
+  bool has_checkpoint() const;
+  StoredState stored_state() const;
+  void watch_load();
+  bool cannot_load() const;
   void ask_witnesses();
   std::map<std::string, std::string> others() const;  // their addresses, by their names
   std::string note_on(const std::string& flaw) const;
@@ -75,7 +92,7 @@ class Recovery {
   bool has_waited_enough() const;
   std::optional<std::string> own_flaw() const;
   std::optional<std::string> reason_to_wait() const;
-  std::optional<std::string> reason_to_wait_for_members() const;
+  std::optional<std::string> reason_to_wait_for_bystanders() const;
   Record claimed() const;
   bool is_restart_ordered() const;
   void claim();
@@ -90,23 +107,26 @@ class Recovery {
 
   std::optional<Record> record_;
   int64_t version_ = 0;
-  Time written_at_{};                   // when that version was first seen
-  Time read_at_{};                      // and last
-  bool has_notices_ = false;            // since then
-  store::Position last_touch_;          // what this disk had synced, by its own notice
-  std::optional<Record> later_record_;  // than the arbiter's, of which somebody knows
+  Time written_at_{};                  // when that version was first seen
+  Time read_at_{};                     // and last
+  bool has_notices_ = false;           // since then
+  std::optional<LatestState> latest_;  // with all the evidence since then
   Time later_since_{};
   std::map<std::string, Witness> witnesses_;
   MemberPoll members_;
   Time asked_at_ = Time::min();
-  // Those that have left their addresses beside the record, and until when each one is awaited.
-  std::map<std::string, Time> spares_;
+  std::map<std::string, IntroducedSpare> spares_;  // by their addresses
 
+  std::optional<uint64_t> opened_lineage_;
+  Time opened_at_{};  // by the awake clock
   std::optional<store::Found> found_;
   std::optional<ServiceDescription> service_;
   std::optional<RollForward> replay_;  // with a whole checkpoint
+  uint64_t logged_batch_ = 0;          // likewise: see StoredState
   std::optional<std::string> refusal_;
-  std::deque<uint64_t> claims_;  // the IDs of those requests
+  uint64_t loaded_bytes_ = 0;
+  Time load_moved_at_ = clocks_.awake;  // when those last changed, or nothing was to be loaded
+  std::deque<uint64_t> claims_;         // the IDs of those requests
   bool is_restart_ = false;
 };
 

@@ -380,6 +380,7 @@ bool Spare::awaits_release() {
       replica_.follower.wants_any() ? replica_.follower.progress() : Work{Work::kDone};
   if (work.state == Work::kFailed) {
     set_note("This machine cannot run the service's release. " + work.failure);
+    recovery_.on_guest_unavailable();
     replica_.follower.forget();
     release_failed_at_ = replica_.clocks.now;
   }

@@ -1,0 +1,25 @@
+# One judge of the latest state
+
+**The problem.** A recovery, `abreast save` and `abreast restore-record` each judged in their own way whether a disk had the latest state. Outside testing found five gaps between them: bugs 621, 622, 625, 636 and 325.
+
+**The decision.** [`LatestState`](../src/protocol/membership/latest_state.h) takes all the evidence: etcd's record, the notices beside it, each member's own copy, and each machine's word. It says whether etcd is behind, and what is wrong with a disk.
+A recovery and `save` ask it. `restore-record` goes by what recoveries testify.
+
+| option | |
+|---|---|
+| `save` asks the running replica | Not built. The command must work after `abreast stop`. |
+| Limit `storage.checkpoint_every_ms` to 200 | Not built. It would have hidden bugs 621, 632 and 633, and refused files that are valid today. |
+| **One class without I/O, which each caller feeds** | Chosen. |
+
+## A machine that can't serve says so
+
+A recovery waits for the word of each machine of the record, since that may have a later state. Bugs 626 to 628 and 473 were machines that ran, but gave no word or a misleading one.
+
+| its disk | it testifies |
+|---|---|
+| gives errors, or doesn't count and hangs | after 2 s, that it has nothing |
+| counts, and hangs | the same after 20 s. It may only be slow, and may be all that shows the other disk to be old |
+| has the latest state, but three tries to load it have failed, a load has stood still for 20 s, or its replay is in doubt | that it makes way |
+
+It goes on looking and trying, and a disk that answers late is heeded from then on. Safety doesn't rest on these times: the other disk still serves only if it is listed, and has all that its machine told etcd.
+A dead disk is then the same as a wiped one, and so has [that limit](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md).

@@ -1,0 +1,179 @@
+"""What a disk is said to have, it has, and one bad disk never keeps the service down."""
+
+import os
+import signal
+import tempfile
+import tomllib
+from pathlib import Path
+
+from lab.machines import write_toml
+from lab.single_faults import wait_steady
+from support import obliging
+from support.disks import break_disk, failing_writes, hung_disk, thin_disk
+from support.obliging import ask
+from test_input_log import COUNTER
+from test_power_cuts import PROTECTED_WITHIN_S, SERVES_WITHIN_S, PowerCutTest, is_left_out
+
+POOL_MIB = 96
+
+
+class BadDiskTest(PowerCutTest):
+    def kill_guests(self, lab):
+        before = lab.status()
+        pids = [machine["guest_pid"] for machine in before["machines"].values() if machine]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        return before
+
+    def wait_for_failure(self, lab):
+        lab.wait_for("the failure", lambda now: now["machines"]["a"]["storage"]["state"] == "failing")
+
+
+class FailedSyncs(BadDiskTest):
+    def test_nothing_is_built_on_a_commit_that_only_the_page_cache_has(self):
+        lab = self.start_lab(guest=obliging.COMMAND, unstarted=True)
+        image = self.enterContext(thin_disk(lab.layout.file("pool"), POOL_MIB))
+        os.mkdir(folder := lab.layout.file("thin"))
+        path = Path(lab.layout.configuration("a"))
+        settings = tomllib.loads(path.read_text())
+        settings["storage"]["folder"] = f"{folder}/store"
+        write_toml(path, settings)
+        self.boot(lab, "a", wrapper=["sh", "-ec", f'mount -o loop {image} {folder}; exec "$@"', "boot"])
+        lab.wait_for("the service", lambda now: now["serving"], SERVES_WITHIN_S)
+        client = self.connect(lab, timeout_s=30)
+        ask(client, COUNTER)
+        with Path(image).with_name("others").open("wb", buffering=0) as others:
+            others.write(bytes(POOL_MIB << 20))
+            client.sendall(b"globals().update(kept=os.urandom(1 << 16)) or next(numbers)")
+            self.wait_for_failure(lab)
+            lab.fault("pause a")
+            others.truncate(0)
+        lab.fault("resume")
+        lab.wait_new_epoch(self.kill_guests(lab), SERVES_WITHIN_S)
+        self.assertEqual((client.recv(100), ask(client, "next(numbers)")), (b"1", 2))
+        self.cut_power(lab, protected=False)
+        self.assertEqual(ask(client, "next(numbers)"), 3)
+
+    def test_a_write_that_failed_does_not_condemn_what_was_synced(self):
+        lab, count = self.start_counter()
+        writer = self.connect(lab)
+        lab.fault("kill b")
+        lab.wait_for("the strike", lambda now: is_left_out("b", now))
+        self.assertEqual(count(), 1)
+        with failing_writes(lab, "a"):
+            writer.sendall(b"globals().update(kept=b'x' * (4 << 20))")
+            self.wait_for_failure(lab)
+        lab.wait_new_epoch(self.kill_guests(lab), SERVES_WITHIN_S)
+        self.assertEqual(count(), 2)
+        self.cut_power(lab, protected=False)
+        self.assertEqual(count(), 3)
+
+
+class DeadDisks(BadDiskTest):
+    def test_one_that_cannot_be_mounted_keeps_nobody_waiting(self):
+        def lose_superblock():
+            with open(lab.layout.disk("b"), "r+b") as image:
+                image.write(bytes(4096))
+
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        status = self.cut_power(lab, lose_superblock, protected=False)
+        self.assertEqual((count(), status["machines"]["b"]["storage"]["state"]), (2, "failing"))
+
+    def crash_after_the_strike(self, lab, count):
+        lab.wait_for("the strike", lambda now: is_left_out("b", now))
+        self.assertEqual(count(), 1)
+        lab.wait_new_epoch(self.kill_guests(lab), SERVES_WITHIN_S)
+        self.assertEqual(count(), 2)
+
+    def test_nor_one_that_was_struck_for_its_errors(self):
+        lab, count = self.start_counter()
+        break_disk(lab, "b")
+        self.crash_after_the_strike(lab, count)
+
+    def test_nor_one_that_hangs(self):
+        lab, count = self.start_counter()
+        with hung_disk(lab, "b"):
+            self.crash_after_the_strike(lab, count)
+
+    def test_nor_a_damaged_copy_of_the_servers_program(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        folder.chmod(0o755)
+        program, python = folder / "server", Path(obliging.COMMAND[0]).read_bytes()
+
+        def install(build):
+            (folder / "next").write_bytes(build)
+            (folder / "next").chmod(0o755)
+            os.rename(folder / "next", program)
+
+        def damage():
+            install(Path("/bin/sleep").read_bytes())
+            with lab.disk("a") as state:
+                [copy] = [file for file in state.glob("files/*/*") if file.read_bytes() == python + b"second"]
+                garble(copy)
+
+        install(python)
+        command = [str(program), *obliging.COMMAND[1:]]
+        lab = self.start_lab(guest=command)
+        install(python + b"second")
+        wait_steady(lab)
+        self.assert_succeeds(lab.deploy(command, "--yes"))
+        client = self.connect(lab, timeout_s=30)
+        ask(client, COUNTER)
+        lab.wait_protected(PROTECTED_WITHIN_S)
+        self.assertEqual(self.cut_power(lab, damage, protected=False)["primary"], "b")
+        self.assertEqual(ask(client, "next(numbers)"), 1)
+
+
+def garble(file):
+    """Flips a bit in every block, but in a record it raises the epoch."""
+    data = bytearray(file.read_bytes())
+    if (at := data.rfind(b'"epoch":', 0, 4096)) >= 0:
+        data[at + len(b'"epoch":')] = ord("9")
+    else:
+        for at in range(min(200, len(data) - 1), len(data), 4096):
+            data[at] ^= 2
+    file.write_bytes(data)
+
+
+def truncate(file):
+    os.truncate(file, min(file.stat().st_size // 2, 1 << 16))
+
+
+class StateFolder(BadDiskTest):
+    """Each kind of file on one machine is spoilt in each way, while the power is off."""
+
+    storage = "log"
+
+    def spoil_each_way(self, pattern):
+        def files(state):
+            return [file for file in state.glob(pattern) if file.stat().st_size]
+
+        def age(file):
+            file.write_bytes(old[file.name]) if file.name in old else file.unlink()
+
+        def spoil():
+            with lab.disk("a") as state:
+                self.assertTrue([way(file) for file in files(state)])
+
+        lab, count = self.start_counter(inject="stack", set="storage.log_unread_code=true")
+        told, old = count(), None
+        for way in (garble, truncate, Path.unlink, age):
+            lab.wait_for("the files", lambda _: files(lab.state_folder("a")))
+            with lab.disk("a") as state:
+                old = old or {file.name: file.read_bytes() for file in files(state)}
+            self.assertEqual(count(), told := told + 1)
+            self.cut_power(lab, spoil)
+            self.assertEqual(count(), told := told + 1, way.__name__)
+
+    def test_the_kept_record(self):
+        self.spoil_each_way("records/lab")
+
+    def test_the_segments(self):
+        self.spoil_each_way("store/*.log")
+
+    def test_the_input_log(self):
+        self.spoil_each_way("store/*.inputs")
+
+    def test_the_copies_of_programs(self):
+        self.spoil_each_way("files/*/*")
