@@ -62,6 +62,8 @@ class Terminal(LastCopyTest):
 class Shortages(LastCopyTest):
     """Each limit starts too low for any of a join, and is raised until the join has it all."""
 
+    cores = 8  # With fewer, a join finds the stacks for its threads within the lowest limit.
+
     def raise_until_joined(self, lab, kind, limits):
         pid = lab.state().nodes["a"].process[0]
         most = resource.prlimit(pid, kind)[1]
