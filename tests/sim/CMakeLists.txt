@@ -25,7 +25,7 @@ sim_test(deploys --set deploys=true --runs 1000)
 set(with_datagrams --set datagrams=true --set dialling_ports=10000)
 sim_test(datagrams ${with_datagrams} --runs 500)
 set(storms --set storms=true --set periodic=false --set fast_timing=false --set nondeterministic=true)
-sim_test(storms ${storms} --runs 200)
+sim_test(storms ${storms} --runs 600)
 set(logging --set stores=true --set logs_input=true --set periodic=false)
 sim_test(input_log ${logging} --runs 500)
 set(crashing --set crashing_requests=true --set stores=true --set "weather=overlapping faults")
@@ -51,6 +51,12 @@ function(sim_catches bug complaint)
   set_tests_properties(sim_catches_${bug} PROPERTIES
     PASS_REGULAR_EXPRESSION "FAILED (seed [0-9]+:|to reach) ${complaint}")
 endfunction()
+
+# This script is marked for a known complaint of P1, which must excuse no other.
+add_test(NAME sim_mark_hides_no_wrong_byte COMMAND ${when_idle} ${PROJECT_SOURCE_DIR}/tools/plant
+  early_release ${PROJECT_BINARY_DIR}/tests/simulator_test --gtest_filter=*TakesNoOfferOfWindowBack)
+set_tests_properties(sim_mark_hides_no_wrong_byte PROPERTIES
+  PASS_REGULAR_EXPRESSION "P1: port [0-9]+ was sent .*1 FAILED TEST")
 
 set(aims ${CMAKE_CURRENT_SOURCE_DIR}/aims)
 # Neither a spare nor a disk then makes up for a wrong verdict.

@@ -1,5 +1,5 @@
 // Runs that once failed, as scripts. To add one, see docs/simulator.md.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <filesystem>
 
@@ -12,8 +12,18 @@ namespace {
 // After a change to the protocol, a script's own seed makes other noise than it did.
 constexpr uint64_t kSeedsPerScript = 10;
 
-// The first failure of that folder's scripts. Only `known_check` may fail without failing the test.
-std::string failure_of(const std::string& folder, const std::string& known_check) {
+constexpr const char* kStateIsThrownAway = "P6: . threw away the only state there was";
+constexpr const char* kWindowIsTakenBack = "P1: port [0-9]+ had an offer of window taken back";
+constexpr const char* kClientStalls = "P3: a client stalled for 2 s";
+constexpr const char* kOutputIsHeld = "held: output has waited for 1 s";
+// Each of these waits is for protection.
+constexpr const char* kStaysUnprotected =
+    "recovery: it was never so that the "
+    "(faults were over|pair was protected again|tables had drained)";
+
+// The first failure of that folder's scripts. Any fails the test, unless all of it matches the
+// pattern `known`.
+std::string failure_of(const std::string& folder, const std::string& known) {
   std::string first;
   size_t scripts = 0;
   for (const auto& file : std::filesystem::directory_iterator(SCRIPTS "/" + folder)) {
@@ -24,8 +34,8 @@ std::string failure_of(const std::string& folder, const std::string& known_check
       Coverage coverage;
       const std::optional<std::string> failure = run(seed, script, false, coverage).failure;
       if (!failure) continue;
-      EXPECT_TRUE(!known_check.empty() && failure->starts_with(known_check))
-          << *failure << "\nabreast-sim --trace --script " << file.path() << " --seed " << seed;
+      EXPECT_THAT(*failure, testing::MatchesRegex(known))
+          << "abreast-sim --trace --script " << file.path() << " --seed " << seed;
       if (first.empty()) first = *failure;
     }
   }
@@ -33,11 +43,11 @@ std::string failure_of(const std::string& folder, const std::string& known_check
   return first;
 }
 
-void expect_to_pass(const std::string& folder) { failure_of(folder, ""); }
+void expect_to_pass(const std::string& folder) { failure_of(folder, "nothing"); }
 
 TEST(Scripted, DeepQueueDrainsOnceTheLoadFitsAgain) { expect_to_pass("deep_queue"); }
 
-constexpr const char* kDetourIsBlamed = "blame: \"the backup could not reach the clients";
+constexpr const char* kDetourIsBlamed = "blame: \"the backup could not reach the clients.*";
 
 TEST(Scripted, APrimaryMakesWayThoughItsFullQueueDropsTheRequestsThatTimeIt) {
   failure_of("primarys_own_queue", kDetourIsBlamed);  // the new pair may meet the next test's bug
@@ -83,7 +93,7 @@ TEST(Scripted, AStandbyThatIsAskedToStopOutlivesAPrimaryThatDiedAsItPutItOut) {
 }
 
 TEST(Scripted, AndOneThatDiesJustBeforeItWouldEnd) {
-  const std::string failure = failure_of("primary_dies_as_standby_stops", "P6");
+  const std::string failure = failure_of("primary_dies_as_standby_stops", kStateIsThrownAway);
   support::known_bug(410, [&] { EXPECT_EQ(failure, ""); });
 }
 
@@ -130,22 +140,24 @@ TEST(Scripted, AFounderThatNeverHeardOfItsClaimMayStartAgain) {
 TEST(Scripted, ALoneDeployOnAFailingDiskEnds) { expect_to_pass("deploy_on_failing_disk"); }
 
 TEST(Scripted, APrimaryGoesOnAfterItsJoinerHasLostItsDisk) {
-  const std::string failure = failure_of("joiners_disk_wiped", "recovery");
+  const std::string failure = failure_of("joiners_disk_wiped", kStaysUnprotected);
   support::known_bug(377, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, APairOutlastsTheLossOfItsRecordWhileADiskIsStruck) {
-  const std::string failure = failure_of("record_lost_as_disk_is_struck", "held");
+  const std::string failure = failure_of("record_lost_as_disk_is_struck", kOutputIsHeld);
   support::known_bug(378, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, ARestorationIsNotRepeatedAtAnotherArbiter) {
-  const std::string failure = failure_of("restoration_repeated_at_a_copy", "P5");
+  const std::string failure =
+      failure_of("restoration_repeated_at_a_copy",
+                 "P5: . won epoch [0-9]+ without being in the pair of epoch [0-9]+");
   support::known_bug(83, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, AnOldPrimaryRejoinsAfterARollbackInItsSwitchover) {
-  const std::string failure = failure_of("rollback_in_switchover", "recovery");
+  const std::string failure = failure_of("rollback_in_switchover", kStaysUnprotected);
   support::known_bug(322, [&] { EXPECT_EQ(failure, ""); });
 }
 
@@ -170,7 +182,7 @@ TEST(Scripted, AStandbyThatDistrustsTheRecordKeepsItsState) {
 }
 
 TEST(Scripted, AStandbyThatDistrustsTheRecordRejoinsWithoutARestart) {
-  const std::string failure = failure_of("distrustful_standby", "recovery");
+  const std::string failure = failure_of("distrustful_standby", kStaysUnprotected);
   support::known_bug(250, [&] { EXPECT_EQ(failure, ""); });
 }
 
@@ -187,16 +199,18 @@ TEST(Scripted, TheServiceOutlastsThreeLongBlackouts) { expect_to_pass("three_bla
 TEST(Scripted, APrimarysBrokenPathRaisesNoAlarmAboutItsBackup) { expect_to_pass("false_alarm"); }
 
 TEST(Scripted, RandomLossesAreBlamedOnNoMachine) {
-  const std::string change = failure_of("needless_try", "calm");
-  const std::string alarm = failure_of("only_client_is_lossy", "alarm");
+  const std::string change = failure_of("needless_try", "calm: the pair came apart for no reason");
+  const std::string alarm =
+      failure_of("only_client_is_lossy", "alarm: a backup that clients could hear .*");
   support::known_bug(482, [&] { EXPECT_EQ(change + alarm, ""); });
 }
 
 TEST(Scripted, NoCheckFailsWhereNoPromiseIsBroken) {
-  const std::string failures = failure_of("stamp_from_before_deploy", "contract: the clock") +
-                               failure_of("stale_park_in_deploy", "P1") +
-                               failure_of("founded_twice", "clock") +
-                               failure_of("copy_reaches_last_touch", "P7");
+  const std::string failures =
+      failure_of("stamp_from_before_deploy", "contract: the clock of .'s guest went back") +
+      failure_of("stale_park_in_deploy", "P1: port 2001 was sent an ACK that c does not have") +
+      failure_of("founded_twice", "clock: the guest's has lost [0-9]+ ms") +
+      failure_of("copy_reaches_last_touch", "P7: . serves from a disk that is too old");
   support::known_bug(483, [&] { EXPECT_EQ(failures, ""); });
 }
 
@@ -207,7 +221,7 @@ TEST(Scripted, AFarNeighbourIsNoFullNetworkAfterATakeover) { expect_to_pass("far
 TEST(Scripted, AResyncBesideABusyDiskLeavesBothLogsLevel) { expect_to_pass("resync_beside_disk"); }
 
 TEST(Scripted, AHealedBackupIsTriedBeforeTheRunEnds) {
-  const std::string failure = failure_of("healed_backup", "recovery");
+  const std::string failure = failure_of("healed_backup", kStaysUnprotected);
   support::known_bug(149, [&] { EXPECT_EQ(failure, ""); });
 }
 
@@ -216,7 +230,7 @@ TEST(Scripted, APathThatOnlyTheBackupHasLostIsFoundInTime) {
 }
 
 TEST(Scripted, AMuteBackupIsFoundInTimeThoughTheNetworkSeemsFull) {
-  const std::string failure = failure_of("mute_backup", "P3");
+  const std::string failure = failure_of("mute_backup", kClientStalls);
   support::known_bug(67, [&] { EXPECT_EQ(failure, ""); });
 }
 
@@ -229,7 +243,7 @@ TEST(Scripted, ALongMildSurgeKeepsTheSlowerBackupToo) { expect_to_pass("long_mil
 TEST(Scripted, AStaleReplicaHeedsWhatItsSpareHasSeen) { expect_to_pass("spare_knew_better"); }
 
 TEST(Scripted, AResetThatAPowerCutHeldUpLeavesAfterwards) {
-  EXPECT_EQ(failure_of("reset_lost_in_blackout", "reset"), "");
+  expect_to_pass("reset_lost_in_blackout");
 }
 
 TEST(Scripted, OutputIsNotHeldForASecondByDisksBehindAFullNetwork) {
@@ -239,12 +253,12 @@ TEST(Scripted, OutputIsNotHeldForASecondByDisksBehindAFullNetwork) {
 TEST(Scripted, NorBehindAThinLinkOrADeadLane) { expect_to_pass("held_for_disks"); }
 
 TEST(Scripted, NorByABackupThatDiesSoonAfterOtherTrouble) {
-  const std::string failure = failure_of("late_eviction", "held");
+  const std::string failure = failure_of("late_eviction", kOutputIsHeld);
   support::known_bug(416, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, AThinLinkBetweenThreeMachinesStallsNobodyForTwoSeconds) {
-  const std::string failure = failure_of("joiner_on_thin_link", "P3");
+  const std::string failure = failure_of("joiner_on_thin_link", kClientStalls);
   support::known_bug(178, [&] { EXPECT_EQ(failure, ""); });
 }
 
@@ -256,10 +270,7 @@ TEST(Scripted, AJoinerUndoesNoSignalThatWasConfirmed) {
   expect_to_pass("signal_after_joiners_cut");
 }
 
-TEST(Scripted, AJoinerThatDiesBeforeItsHelloKeepsNoSpareOut) {
-  const std::string failure = failure_of("silent_joiner", "rule 20");
-  EXPECT_EQ(failure, "");
-}
+TEST(Scripted, AJoinerThatDiesBeforeItsHelloKeepsNoSpareOut) { expect_to_pass("silent_joiner"); }
 
 TEST(Scripted, NorDoesAFaultyMachineThatHasRestarted) {
   expect_to_pass("faulty_joiner_beats_spare");
@@ -271,18 +282,15 @@ TEST(Scripted, ABackupWhoseEnrolmentWasForgottenDoesNotAskToBeRestarted) {
   expect_to_pass("joiner_after_forgetting");
 }
 
-TEST(Scripted, AStandbyWhoseGuestWasStoppedKeepsIt) {
-  const std::string failure = failure_of("stopped_standby", "P6");
-  EXPECT_EQ(failure, "");
-}
+TEST(Scripted, AStandbyWhoseGuestWasStoppedKeepsIt) { expect_to_pass("stopped_standby"); }
 
 TEST(Scripted, ANewBackupTakesNoOfferOfWindowBack) {
-  const std::string failure = failure_of("window_taken_back", "P1");
+  const std::string failure = failure_of("window_taken_back", kWindowIsTakenBack);
   support::known_bug(217, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, NorDoesTheSegmentAfterARepeatedSynAck) {
-  const std::string failure = failure_of("window_rounded_back", "P1");
+  const std::string failure = failure_of("window_rounded_back", kWindowIsTakenBack);
   support::known_bug(472, [&] { EXPECT_EQ(failure, ""); });
 }
 
@@ -293,27 +301,31 @@ TEST(Scripted, ABackupThatStaysForItsSpareLeavesWhileThatStillCounts) {
 }
 
 TEST(Scripted, AFullNetworkIsTakenForNothingElse) {
-  const std::string reason = failure_of("full_network_misnamed", "blame");
-  const std::string status = failure_of("full_network_unsaid", "congested");
+  const std::string reason =
+      failure_of("full_network_misnamed", "blame: \".*\" is not what happened");
+  const std::string status =
+      failure_of("full_network_unsaid", "congested: not said of a full network");
   support::known_bug(412, [&] { EXPECT_EQ(reason + status, ""); });
 }
 
 TEST(Scripted, OneClientThatLosesPacketsCostsNoBackup) { expect_to_pass("lossy_client"); }
 
 TEST(Scripted, NorIfThatBackupPausesOnItsDetour) {
-  const std::string failure = failure_of("pause_on_a_detour", "sick");
+  const std::string failure =
+      failure_of("pause_on_a_detour", "sick: a backup was dropped for a short pause.*");
   support::known_bug(475, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, ARepeatedResetAcknowledgesOnlyWhatTheStateHas) { expect_to_pass("stored_reset"); }
 
 TEST(Scripted, ARecoveryWhoseClaimIsForgottenKeepsItsGuest) {
-  const std::string failure = failure_of("claim_forgotten", "P6");
+  const std::string failure = failure_of("claim_forgotten", kStateIsThrownAway);
   support::known_bug(221, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
-  const std::string failure = failure_of("failed_card", "P6");
+  const std::string failure =
+      failure_of("failed_card", "P6: a single fault lost the service's state");
   support::known_bug(9, [&] { EXPECT_EQ(failure, ""); });
 }
 
