@@ -95,7 +95,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 78 | [Nothing was sent again as a detour ended](bug-78-nothing-was-sent-again-as-a-detour-ended.md) | fixed |
 | 79 | [A backup was blamed for a thin link](bug-79-a-backup-was-blamed-for-a-thin-link.md) | fixed |
 | 80 | [A simulated network sometimes drained too slowly](bug-80-a-simulated-network-drains-too-slowly.md) | fixed |
-| 81 | [The state is lost with its last copy](bug-81-the-state-is-lost-with-its-last-copy.md) | fixed |
+| 81 | [The state is lost with its last copy](bug-81-the-state-is-lost-with-its-last-copy.md) | **open**, wholly or in part |
 | 82 | [A server's own bug ends both twins](bug-82-a-servers-own-bug-ends-both-twins.md) | **open**, wholly or in part |
 | 83 | [An old state comes back when nothing is left to tell of the newer](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) | **open**, wholly or in part |
 | 84 | [A lost request waits for its client's timer](bug-84-a-lost-request-waits-for-its-clients-timer.md) | **open**, wholly or in part |
@@ -157,7 +157,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 141 | [The server got the wrong bytes of files that other programs delivered](bug-141-delivered-files-had-the-wrong-bytes.md) | fixed |
 | 142 | [A change of etcd's password choked etcd in a fleet](bug-142-a-change-of-password-choked-etcd.md) | **open**, wholly or in part |
 | 143 | [A user that may only read etcd was taken up](bug-143-a-user-that-may-only-read-was-taken-up.md) | fixed |
-| 144 | [Several small calls differ from Linux in silence](bug-144-small-calls-differ-from-linux.md) | **open**, wholly or in part |
+| 144 | [Several small calls differ from Linux in silence](bug-144-small-calls-differ-from-linux.md) | fixed |
 | 145 | [SIGTERM ended a stale replica that had the last state](bug-145-sigterm-ended-a-stale-replica-with-the-last-state.md) | fixed |
 | 146 | [After a surge, the backlog drains slowly at first](bug-146-a-surges-backlog-drains-late.md) | **open**, wholly or in part |
 | 147 | [Under a light load, a crawling primary stays](bug-147-a-crawling-primary-stays-under-a-light-load.md) | **open**, wholly or in part |
@@ -218,7 +218,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 320 | [A witness at an old copy of etcd kept a sound disk from serving](tracing-the-last-fresh-seeds.md#a-witness-at-an-old-copy-of-etcd) | fixed |
 | 321 | [A merge lent a sound ACK to forged bytes](tracing-the-last-fresh-seeds.md#a-merge-lent-a-sound-ack-to-forged-bytes) | fixed |
 | 322 | [A rollback in a switchover strands the old primary](bug-322-a-rollback-in-a-switchover-strands-the-old-primary.md) | **open**, wholly or in part |
-| 323 | [A backup yields to a disk that is yet to be loaded](bug-323-a-backup-yields-to-a-disk-that-is-yet-to-be-loaded.md) | **open**, wholly or in part |
+| 323 | [A backup yields to a disk that is yet to be loaded](bug-323-a-backup-yields-to-a-disk-that-is-yet-to-be-loaded.md) | fixed |
 | 324 | [A spare that warms after the primary died is not awaited](bug-324-a-spare-that-warms-after-the-primary-died-is-not-awaited.md) | fixed |
 | 330 | [The scavenger punched out its own stack](bug-330-the-scavenger-punched-out-its-own-stack.md) | fixed |
 | 335 | [A deploy stalls clients for too long](bug-335-a-deploy-stalls-clients-for-too-long.md) | open |
@@ -234,7 +234,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 377 | [A primary waits for a partner that has lost its disk](bug-377-a-primary-waits-for-a-partner-that-has-lost-its-disk.md) | **open**, wholly or in part |
 | 378 | [A record that is lost as a disk is struck holds output](bug-378-a-record-that-is-lost-as-a-disk-is-struck-holds-output.md) | **open**, wholly or in part |
 | 325 | [A recovery asks no single member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) | fixed |
-| 318 | [A joiner took its own primary's record for a rival's](bug-318-a-joiner-took-its-own-primarys-record-for-a-rivals.md) | **open**, wholly or in part |
+| 318 | [A joiner took its own primary's record for a rival's](bug-318-a-joiner-took-its-own-primarys-record-for-a-rivals.md) | fixed |
 | 326 | [A replay took back some window](bug-326-a-replay-took-back-some-window.md) | **open**, wholly or in part |
 | 319 | [A crowded disk misses the promised times](bug-319-a-crowded-disk-misses-the-promised-times.md) | **open**, wholly or in part |
 | 346 | [A replay reads another time in the kernel's page](bug-346-a-replay-reads-another-time-in-the-kernels-page.md) | fixed |
@@ -244,7 +244,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 413 | [A wrong verdict of sickness let a faulty winner go alone](bug-413-a-wrong-verdict-let-a-faulty-winner-go-alone.md) | fixed |
 | 414 | [An old lost ping kept a backup from stopping](bug-414-an-old-lost-ping-kept-a-backup-from-stopping.md) | fixed |
 | 415 | [A slow primary is put out while the spare is cold](bug-415-a-slow-primary-is-put-out-while-the-spare-is-cold.md) | **open**, wholly or in part |
-| 451 | [A try of another pair ends alone](bug-451-a-try-of-another-pair-ends-alone.md) | **open**, wholly or in part |
+| 451 | [A try of another pair ends alone](bug-451-a-try-of-another-pair-ends-alone.md) | fixed |
 | 420 | [An empty spare won the join after a power cut](bug-420-an-empty-spare-won-the-join-after-a-power-cut.md) | fixed |
 | 480 | [A full queue dropped the request that timed it, and the primary stayed](bug-480-a-full-queue-dropped-the-request-that-timed-it.md) | fixed |
 | 481 | [A full network beside an idle link costs the backup](bug-481-a-full-network-beside-an-idle-link-costs-the-backup.md) | **open**, wholly or in part |
@@ -254,12 +254,67 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 470 | [A standby's resync never ended](bug-470-a-standbys-resync-never-ended.md) | fixed |
 | 471 | [A winner that can't send its image goes alone](bug-471-a-winner-that-cannot-send-its-image-goes-alone.md) | fixed |
 | 472 | [A repeated SYN-ACK offers a window that is then rounded back](bug-472-a-repeated-syn-ack-offers-a-window-that-is-rounded-back.md) | **open**, wholly or in part |
-| 473 | [A failed replay and a silent member of etcd keep the other disk waiting](bug-473-a-failed-replay-and-a-silent-member-keep-the-other-disk-waiting.md) | **open**, wholly or in part |
-| 474 | [A faulty spare leaves a claimant alone](bug-474-a-faulty-spare-leaves-a-claimant-alone.md) | **open**, wholly or in part |
+| 473 | [A failed replay and a silent member of etcd keep the other disk waiting](bug-473-a-failed-replay-and-a-silent-member-keep-the-other-disk-waiting.md) | fixed |
+| 474 | [A faulty spare leaves a claimant alone](bug-474-a-faulty-spare-leaves-a-claimant-alone.md) | fixed |
 | 475 | [A short pause on a detour costs the backup](bug-475-a-short-pause-on-a-detour-costs-the-backup.md) | **open**, wholly or in part |
-| 476 | [A faulty machine restarts, and keeps the spare out](bug-476-a-faulty-machine-restarts-and-keeps-the-spare-out.md) | **open**, wholly or in part |
-| 477 | [Two kills pass for a request that crashes the server](bug-477-two-kills-pass-for-a-request-that-crashes.md) | **open**, wholly or in part |
+| 476 | [A faulty machine restarts, and keeps the spare out](bug-476-a-faulty-machine-restarts-and-keeps-the-spare-out.md) | fixed |
+| 477 | [Two kills pass for a request that crashes the server](bug-477-two-kills-pass-for-a-request-that-crashes.md) | fixed |
 | 482 | [Random losses are blamed on a machine](bug-482-random-losses-are-blamed-on-a-machine.md) | **open**, wholly or in part |
 | 483 | [Four checks ask for more than is promised](bug-483-four-checks-ask-for-more-than-is-promised.md) | **open**, wholly or in part |
 | 484 | [SACK blocks were read out of order](bug-484-sack-blocks-were-read-out-of-order.md) | fixed |
 | 485 | [A timer swallowed a stray signal](bug-485-a-timer-swallowed-a-stray-signal.md) | fixed |
+| 600 | [A sick primary outlasted its turn](bug-600-a-sick-primary-outlasted-its-turn.md) | fixed |
+| 601 | [Past connections crash the survivor](bug-601-past-connections-crash-the-survivor.md) | fixed |
+| 602 | [A drifted twin stalls a takeover](bug-602-a-drifted-twin-stalls-a-takeover.md) | fixed |
+| 603 | [A periodic job passes for a hang](bug-603-a-periodic-job-passes-for-a-hang.md) | fixed |
+| 605 | [A spare that could not reach etcd was called warm](bug-605-a-spare-without-etcd-was-called-warm.md) | fixed |
+| 607 | [A machine exited if etcd was slow as it started](bug-607-a-machine-exited-if-etcd-was-slow-as-it-started.md) | fixed |
+| 610 | [A repeated crash wipes a sound state](bug-610-a-repeated-crash-wipes-a-sound-state.md) | fixed |
+| 611 | [A handshake crashes the server for ever](bug-611-a-handshake-crashes-the-server-for-ever.md) | fixed |
+| 612 | [A crowd hides the culprit](bug-612-a-crowd-hides-the-culprit.md) | fixed |
+| 613 | [Each replay of the input log crashes](bug-613-each-replay-of-the-log-crashes.md) | fixed |
+| 614 | [A crash repeats datagrams](bug-614-a-crash-repeats-datagrams.md) | fixed |
+| 615 | [A second kill resets a bystander](bug-615-a-second-kill-resets-a-bystander.md) | fixed |
+| 616 | [A timer's crash bars a client](bug-616-a-timers-crash-bars-a-client.md) | fixed |
+| 617 | [A full disk stops the trial](bug-617-a-full-disk-stops-the-trial.md) | fixed |
+| 618 | [An old crash stalls a takeover](bug-618-an-old-crash-stalls-a-takeover.md) | fixed |
+| 619 | [A wait for a file passes for a deadlock](bug-619-a-wait-for-a-file-passes-for-a-deadlock.md) | fixed |
+| 620 | [A failed sync was built upon](bug-620-a-failed-sync-was-built-upon.md) | fixed |
+| 621 | [A disk with an old input log served](bug-621-a-disk-with-an-old-input-log-served.md) | fixed |
+| 622 | [Save took an old disk for the latest](bug-622-save-took-an-old-disk-for-the-latest.md) | fixed |
+| 623 | [A machine without storage ignored a stop](bug-623-a-machine-without-storage-ignored-a-stop.md) | fixed |
+| 624 | [A takeover struck the only disk](bug-624-a-takeover-struck-the-only-disk.md) | fixed |
+| 625 | [A revival listed only an empty disk](bug-625-a-revival-listed-only-an-empty-disk.md) | fixed |
+| 626 | [A disk that could not be mounted kept the service down](bug-626-a-disk-that-could-not-be-mounted-kept-the-service-down.md) | fixed |
+| 627 | [A struck disk kept the service down](bug-627-a-struck-disk-kept-the-service-down.md) | fixed |
+| 628 | [A damaged copy of the program kept the service down](bug-628-a-damaged-copy-of-the-program-kept-the-service-down.md) | fixed |
+| 629 | [A flipped bit in the kept record kept the service down](bug-629-a-flipped-bit-in-the-kept-record-kept-the-service-down.md) | fixed |
+| 630 | [A failed write condemned a sound store](bug-630-a-failed-write-condemned-a-sound-store.md) | fixed |
+| 631 | [A large madvise spoilt every replay](bug-631-a-large-madvise-spoilt-every-replay.md) | fixed |
+| 632 | [The input log hid a hung disk](bug-632-the-input-log-hid-a-hung-disk.md) | fixed |
+| 633 | [The status called a pair with the input log down](bug-633-the-status-called-a-pair-with-the-input-log-down.md) | fixed |
+| 634 | [A store outgrew its bound](bug-634-a-store-outgrew-its-bound.md) | fixed |
+| 635 | [A hung disk leaked memory](bug-635-a-hung-disk-leaked-memory.md) | fixed |
+| 636 | [Swapped disks could not be revived](bug-636-swapped-disks-could-not-be-revived.md) | fixed |
+| 670 | [Node copied patched code, and crashed on both machines](bug-670-node-copied-patched-code.md) | fixed |
+| 671 | [Sendfile read a stale volume](bug-671-sendfile-read-a-stale-volume.md) | **open**, wholly or in part |
+| 672 | [A gathered append was torn](bug-672-a-gathered-append-was-torn.md) | **open**, wholly or in part |
+| 673 | [A volume that the unit hid started empty](bug-673-a-hidden-volume-started-empty.md) | fixed |
+| 674 | [A disk that was mounted late hid the volume](bug-674-a-late-disk-hid-the-mount.md) | fixed |
+| 675 | [A deaf primary freed a sound machine's locks](bug-675-a-deaf-primary-freed-locks.md) | fixed |
+| 676 | [A switchover repeated datagrams](bug-676-a-switchover-repeated-datagrams.md) | fixed |
+| 677 | [Merged datagrams stayed merged](bug-677-merged-datagrams-stayed-merged.md) | fixed |
+| 678 | [A mapped database took seconds for each insert](bug-678-a-mapped-database-crawled.md) | fixed |
+| 679 | [SIGHUP ended the mount, and the status said nothing](bug-679-sighup-ended-the-mount.md) | fixed |
+| 680 | [A spare's mount needed etcd](bug-680-a-spares-mount-needed-etcd.md) | fixed |
+| 681 | [A power cut kept clients' windows shut](bug-681-a-power-cut-kept-windows-shut.md) | fixed |
+| 682 | [The server's connections to itself differed from Linux's](bug-682-own-connections-differed.md) | fixed |
+| 683 | [Some refused calls were not named](bug-683-some-refusals-went-unnamed.md) | fixed |
+| 740 | [A revoked certificate's links stayed up](bug-740-a-revoked-certificates-links-stayed-up.md) | fixed |
+| 741 | [A lock on one of the machine's files excludes no other program](bug-741-locks-on-the-machines-files-exclude-nobody.md) | **open**, wholly or in part |
+| 742 | [A sealed vDSO went unnoticed](bug-742-a-sealed-vdso-went-unnoticed.md) | fixed |
+| 743 | [The process that parses strangers' frames could become root](bug-743-the-parser-of-frames-could-become-root.md) | **open**, wholly or in part |
+| 752 | [In a fleet, a replica whose guest had died took the warm spare's place](bug-752-a-crashed-replica-took-the-warm-spares-place.md) | fixed |
+| 776 | [An earlier build's store could not be run](bug-776-an-earlier-builds-store-could-not-be-run.md) | fixed |
+| 777 | [Renamed machines could not be revived](bug-777-renamed-machines-could-not-be-revived.md) | fixed |
+| 778 | [An old order to stop was obeyed again](bug-778-an-old-order-to-stop-was-obeyed-again.md) | fixed |
