@@ -525,6 +525,7 @@ bool Primary::on_progress(const Progress& progress) {
   // What has miscompared is no older than the oldest output that had yet to be compared.
   const Duration waited = std::max(lag, hold_timer_.longest_wait(replica_.clocks.awake));
   hold_timer_.on_released_through(progress.compared_batch, replica_.clocks.now);
+  runaway_guard_.on_compared(progress.compared_batch, progress.needs_checkpoint != 0);
   runaway_guard_.backup_consumed(progress.consumed);
   backups_held_bytes_ = progress.held_bytes;
   miscompares_ += progress.new_miscompares;

@@ -44,7 +44,7 @@ void RunawayGuard::primary_consumed(const wire::Consumed& consumed, Time resumed
 void RunawayGuard::backup_consumed(const wire::Consumed& consumed) {
   backup_runaways_ = consumed.runaway_threads;
   backup_deadlocks_ = consumed.deadlocks;
-  time_twins_jobs();
+  time_twins_jobs(consumed.batch);
   compare();
   if (backup_runaways_ >= twins_most()) {
     twins_peak_ = backup_runaways_;
@@ -56,18 +56,23 @@ void RunawayGuard::backup_consumed(const wire::Consumed& consumed) {
   allow(was_worse_for_long_ ? excused() : std::max(excused(), twins_most()));
 }
 
-void RunawayGuard::time_twins_jobs() {
+void RunawayGuard::time_twins_jobs(uint64_t batch) {
   for (; twins_jobs_.size() > backup_runaways_; twins_jobs_.pop_back()) {
     const Duration took = clocks_.awake - twins_jobs_.back();
-    if (took < kLongComputation || excused() >= twins_jobs_.size()) continue;
-    long_job_ = {static_cast<uint8_t>(twins_jobs_.size()),
+    if (took < kLongComputation || (long_job_ && long_job_->last_batch == batch)) continue;
+    long_job_ = {static_cast<uint8_t>(twins_jobs_.size()), batch,
                  clocks_.awake + std::min(took, kLongestExcuse)};
   }
   twins_jobs_.resize(backup_runaways_, clocks_.awake);
 }
 
+void RunawayGuard::on_compared(uint64_t batch, bool differs) {
+  agreed_through_ = differs ? 0 : batch;
+}
+
 uint8_t RunawayGuard::excused() const {
-  const bool has_excuse = long_job_ && clocks_.awake < long_job_->excused_until;
+  const bool has_excuse = long_job_ && agreed_through_ >= long_job_->last_batch &&
+                          clocks_.awake < long_job_->excused_until;
   return std::max(backup_runaways_, has_excuse ? long_job_->runaway_threads : uint8_t{0});
 }
 

@@ -11,8 +11,8 @@
 // many such threads as its twin has lately had.
 //
 // A long job ends at other moments in twins. So the primary's may take twice as long as its twin's
-// did, and afterwards the twin is overwritten, or a timer would begin the next at other moments
-// too.
+// did, unless output differs. Afterwards the twin is overwritten, or a timer would begin the next
+// at other moments too.
 //
 // Without a twin that runs, the only sign of a long request is that it goes on touching pages. A
 // held guest faults once for each, so no loop does that for ever.
@@ -43,6 +43,8 @@ class RunawayGuard {
   // `resumed_at` is when its last park ended, by the awake clock.
   void primary_consumed(const wire::Consumed& consumed, Time resumed_at);
   void backup_consumed(const wire::Consumed& consumed);
+  // Call it before that. The twins' output has been compared through that batch, and may differ.
+  void on_compared(uint64_t batch, bool differs);
   // For the batches that the guest has yet to finish. It is then as in periodic mode.
   void set_twin_rests(bool rests) { twin_rests_ = rests; }
 
@@ -67,7 +69,7 @@ class RunawayGuard {
   bool has_backup() const { return record_.backup.has_value(); }
   bool twin_runs() const { return settings_.mode == Mode::kLockstep && !twin_rests_; }
   void compare();
-  void time_twins_jobs();
+  void time_twins_jobs(uint64_t batch);
   uint8_t excused() const;
   uint8_t twins_most() const;
   bool expects_long_request() const { return clocks_.awake < expects_long_request_until_; }
@@ -86,9 +88,11 @@ class RunawayGuard {
   std::vector<Time> twins_jobs_;  // since when it has had one such thread, two, and so on
   struct LongJob {
     uint8_t runaway_threads = 0;  // with it
+    uint64_t last_batch = 0;
     Time excused_until{};
   };
   std::optional<LongJob> long_job_;  // which the twin has finished
+  uint64_t agreed_through_ = 0;      // 0 while the twin is about to be overwritten
   Time consumed_at_{};
   Duration computed_for_{};  // on end, but for the time that the guest was parked
   Time needs_twin_until_ = Time::min();

@@ -62,6 +62,11 @@ TEST_F(RunawayGuardTest, ALongJobMayTakeTwiceAsLongAsItsTwinsAndThenBringsThatIn
   finish_batch_after(3s, 1);
   guard.backup_consumed({.batch = 2});
   finish_batch_after(2s, 1);
+  guard.on_compared(1, false);
+  EXPECT_TRUE(guard.suspects_primary()) << "The twin's job may have ended in an answer.";
+  guard.on_compared(2, true);
+  EXPECT_TRUE(guard.suspects_primary());
+  guard.on_compared(2, false);
   EXPECT_FALSE(guard.suspects_primary());
   finish_batch_after(2s, 1);
   EXPECT_TRUE(guard.suspects_primary());
