@@ -19,4 +19,8 @@ Outside testing found eight bugs in it within an hour: 610 to 612 and 614 to 618
 - A successor let off the packets that its guest had had. But that guest may be a copy of one that was dying. Now only a state on the disks lets a packet off.
 - The RST was made from the culprit's own segments. If a bare ACK had crashed the server while later bytes were missing, none began at the byte that the guest expected, and the same client was convicted again and again. Now the guest's own report gives the byte.
 
+A real server that took 0.3 s to die showed a fourth. In periodic mode it is taken to be stuck, and is replaced before it can hand anything on. So the turns are sent as soon as a fault's handler outlasts a batch, and taken back if that returns.
+
+**Measured** on three crowded cores, with 18,000 connections, 20,000 requests a second offered, and a server that takes 0.3 s to die. One culprit was reset after 3.4 s and 2 crashes, and three together after 9.4 s and 4 crashes. Nobody else was reset. Those are single runs.
+
 **What is left.** A request that a checkpoint catches half done before the first crash still leaves a state that crashes by itself: that is bug 82. A message that a closing link loses costs one more crash.

@@ -58,6 +58,13 @@ class Crashes(FaultTest):
         self.assert_is_reset(lab, CRASH)
         self.assertEqual(count(), 2)
 
+    def test_and_there_with_a_server_that_is_replaced_before_it_has_died(self):
+        lab, count = self.start_counter(mode="periodic", spares=1)
+        # The handler is sleep(), and is given 11 for its seconds.
+        ask(self.connect(lab), "[libc := __import__('ctypes').CDLL(None), libc.signal(11, libc.sleep)][1]")
+        self.assert_is_reset(lab, b"libc.strlen(0)")
+        self.assertEqual(count(), 1)
+
     def test_and_there_with_a_server_that_dies_of_the_reset_too(self):
         lab, count = self.start_counter(FRAGILE, mode="periodic")
         self.assertEqual(count(), 1)

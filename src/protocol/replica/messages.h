@@ -249,7 +249,8 @@ struct Summons {};
 // Its last words, so that the other doesn't blame the link when that closes.
 struct GuestLost {};
 
-// Just before that, from a primary whose twin has not seen the input: see CrashTrial::hand_on().
+// From a primary whose guest is dying of input that no twin has seen. It replaces any earlier one:
+// see CrashTrial::hand_on().
 struct CrashSuspects {
   CrashTrial::Timing timing;
   Bytes turns;

@@ -401,6 +401,7 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   if (consumed.batch == first_batch_) replica_.switchover.finish(replica_.clocks.now);
   if (consumed.batch >= resend_batch_ && !owed_batch_) repeat_resets();
   watch_for_death(consumed);
+  foresee_crash(consumed.handles_fault != 0);
   if (input_log_.is_on()) log_batch(consumed);
   suspicion_.on_guest_consumed(consumed);
   runaway_guard_.primary_consumed(consumed, batcher_.guest_resumed_at());

@@ -110,7 +110,8 @@ class Primary : public Role {
   void log_batch(const wire::Consumed& consumed);
   bool output_leaves_by_log() const;
   void try_next_suspect();
-  void hand_on_crash_trial();
+  void hand_on(const CrashTrial& trial);
+  void foresee_crash(bool handles_fault);
   // For how long output has waited for the disks, since they last got any further.
   Duration disk_wait() const { return replica_.clocks.awake - cleared_at_; }
   Obstacle disks_obstacle() const;
@@ -228,6 +229,8 @@ class Primary : public Role {
   bool save_is_requested_ = false;
   bool is_replacing_backup_ = false;
   bool is_listening_ = false;
+  bool handles_fault_ = false;
+  bool has_handed_on_trial_ = false;
   Time listened_at_ = Time::min();  // by the awake clock
   Time may_save_at_ = Time::min();
   Cut last_cut_;  // of either kind

@@ -285,7 +285,7 @@ void Primary::on_guest_lost(const std::string& how) {
     return replica_.environment.fail(
         fmt::format("The guest {}, and no backup has its state.", how));
   }
-  hand_on_crash_trial();
+  hand_on(replica_.crash_trial);
   if (peer_) peer_->send(0, GuestLost{});
   become(RoleName::kSpare, fmt::format("The guest {}, so this replica steps down.", how));
 }

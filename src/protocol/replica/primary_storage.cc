@@ -233,10 +233,21 @@ void Primary::try_next_suspect() {
 }
 
 // Or the client's repeat would crash one machine after another, each of which has a backup by then.
-void Primary::hand_on_crash_trial() {
-  if (!peer_ || !has_cut() || (batcher_.mirroring() && !twin_rests())) return;
-  const Buffer turns = replica_.crash_trial.hand_on();
-  if (!turns.empty()) peer_->send(0, CrashSuspects{replica_.crash_trial.timing(), turns});
+void Primary::hand_on(const CrashTrial& trial) {
+  if (!peer_ || !has_cut() || (batcher_.mirroring() && !twin_rests() && !has_handed_on_trial_))
+    return;
+  const Buffer turns = trial.hand_on();
+  if (std::exchange(has_handed_on_trial_, !turns.empty()) || !turns.empty())
+    peer_->send(0, CrashSuspects{trial.timing(), turns});
+}
+
+// A server that dies slowly is taken to be stuck, and is replaced before its end.
+void Primary::foresee_crash(bool handles_fault) {
+  if (std::exchange(handles_fault_, handles_fault) == handles_fault) return;
+  if (!handles_fault) return hand_on(CrashTrial(replica_.environment, replica_.clocks));
+  CrashTrial trial = replica_.crash_trial;
+  trial.on_guest_lost(Death::kCrash);
+  hand_on(trial);
 }
 
 // The sender that had no link has failed.
