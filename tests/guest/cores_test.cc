@@ -159,6 +159,20 @@ TEST(Cores, FinishBatchesBehindAThreadWithABacklogAndCallItNoRunaway) {
   EXPECT_GT(batches, 1);
 }
 
+TEST(Cores, FinishABatchThoughManyThreadsWriteAsTheyCompute) {
+  Driver guest(on_cores({"racing_server"}));
+  guest.run();
+  std::vector<Client> clients = connect_clients(guest, 60);
+  for (Client& client : clients) client.send("rows\n");
+  const Output output = guest.run();
+  for (Client& client : clients) client.take(output);
+  EXPECT_LT(std::ranges::count_if(clients,
+                                  [](const Client& client) {
+                                    return client.received.find('.') != std::string::npos;
+                                  }),
+            50);
+}
+
 TEST(Cores, LeaveABacklogInTheImageAtACutThatNoTwinRuns) {
   Racing server;
   Racing twin;

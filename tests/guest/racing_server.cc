@@ -171,6 +171,15 @@ std::string answer(const std::string& line) {
   return line;
 }
 
+// Computes for about 50 ms, and writes as it goes.
+void write_rows(int fd) {
+  for (int row = 0; row < 10; ++row) {
+    for (const auto began = __builtin_ia32_rdtsc(); __builtin_ia32_rdtsc() - began < 15'000'000;)
+      continue;
+    if (write(fd, row < 9 ? "-" : ".", 1) != 1) return;
+  }
+}
+
 }  // namespace
 }  // namespace abreast
 
@@ -187,6 +196,7 @@ int main() {
     std::thread([fd = accept(listener, nullptr, nullptr)] {
       answer_lines(fd, [fd](const std::string& line) {
         if (line == "chores\n") do_chores(fd);
+        if (line == "rows\n") write_rows(fd);
         return answer(line);
       });
     }).detach();

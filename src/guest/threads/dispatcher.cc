@@ -170,6 +170,7 @@ void Dispatcher::ask_all_to_give_way() {
 bool Dispatcher::reprieve_backlogs() {
   ask_all_to_give_way();
   const uint64_t oldest = oldest_batch();
+  if (std::exchange(reprieved_batch_, oldest) != oldest) used_at_first_reprieve_ns_ = {};
   bool all_deserve_it = true;
   for (size_t core = 1; core <= cores::count(); ++core) {
     Turn& turn = turns_[core];
@@ -177,6 +178,10 @@ bool Dispatcher::reprieve_backlogs() {
     const int64_t used_ns = cores::time_used_ns(core);
     if (turn.used_when_asked_ns == 0) turn.used_when_asked_ns = used_ns;
     if (turn.thread->woken_in_batch != oldest) continue;
+    // All turns of one batch share that allowance, or many threads would keep it open for seconds.
+    int64_t& first_ns = used_at_first_reprieve_ns_[core];
+    if (first_ns == 0) first_ns = used_ns;
+    all_deserve_it &= used_ns - first_ns < kLongestReprieveNs;
     const int64_t answered_at = machine().answered_at_ticks[core];
     const bool goes_on = ticks() <= answered_at + kAnswersWithinTicks;
     all_deserve_it &= answered_at != 0 && used_ns - turn.used_when_asked_ns <

@@ -99,8 +99,10 @@ class Dispatcher {
   void switch_to_policy();
 
   std::array<Turn, kMaxCores + 1> turns_;  // by core, from 1
-  size_t current_ = 1;                     // the core whose thread ran here last
-  size_t short_stays_ = 0;                 // of that thread
+  uint64_t reprieved_batch_ = 0;
+  std::array<int64_t, kMaxCores + 1> used_at_first_reprieve_ns_{};  // of that batch
+  size_t current_ = 1;      // the core whose thread ran here last
+  size_t short_stays_ = 0;  // of that thread
   size_t foreground_ = 0;
   size_t background_ = 0;
   Thread policy_;  // is the running thread between turns
