@@ -8,6 +8,6 @@ Found by: outside testing.
 
 **Fix.** Each kind of file says whether the outside can make it ready, in a `switch` that a new kind must join.
 
-**What is left.** A server whose threads all wait for what only a signal's handler would do still looks deadlocked. To excuse every server that has a handler would keep real deadlocks, which costs the memory and not one connection.
+That left [bug 792](bug-792-a-wait-for-a-handler-passes-for-a-deadlock.md).
 
 **Test.** `test_a_wait_that_the_outside_can_end_is_no_deadlock` in [test_crashes.py](../tests/system/test_crashes.py).

@@ -64,7 +64,7 @@ A single server on Linux has no more than those files after the same bug. `stora
 
 | case | what could be done | what happens today |
 |---|---|---|
-| A request deadlocks some threads, while another has a timer or waits for clients, a file's lock or a signal | If they form a circle of mutexes, treat that as a crash too. But the other threads may serve on, as they would on Linux. | The state is kept, and those threads hang until a restart. |
+| A request deadlocks some threads, while another has a timer or waits for clients, a file's lock or a signal | If they form a circle of mutexes, treat that as a crash too. | That is built, for circles of two threads or more. Otherwise the state is kept, and those threads hang until a restart. |
 | A crash follows its request by less than the bound of 4, but after the next checkpoint | Hold all output for that long. Every answer would pay for it, and a slightly later crash would still get through. | The state is kept, and tried less and less often. |
 | Only ACKs have left since the fatal request | Keep older checkpoints, and let an operator go back to one, with a reset of those connections. Assumption 2 forbids that only unasked. | The same. A backup from `abreast save` is the only older state. |
 | Without storage, in lockstep, a request crashes both twins before its ACK leaves | Keep a third copy in memory, and make output wait for its checkpoints. That is storage with `storage.folder` in memory, at storage's cost in latency. | **The state is lost,** with the volumes' files. |

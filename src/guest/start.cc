@@ -29,7 +29,9 @@
 #include "guest/filesystem/paths.h"
 #include "guest/filesystem/volumes.h"
 #include "guest/network/udp.h"
+#include "guest/operators_signals.h"
 #include "guest/signals/delivery.h"
+#include "guest/signals/signals.h"
 #include "guest/signals/traps.h"
 #include "guest/succession/succession.h"
 #include "guest/tcp/neglect.h"
@@ -141,6 +143,11 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start(int, char**
        .next_timer_ns =
            [] { return std::min(tcp::only_stack().next_timer_ns(), succession::next_timer_ns()); },
        .is_listening = [] { return tcp::only_stack().is_listening(); },
+       .handles_operators_signal =
+           [] {
+             return std::ranges::any_of(
+                 kOperatorsSignals, [](int signal) { return action_for(signal).has_handler(); });
+           },
        .before_cut = prepare_files_for_cut,
        .after_cut = check_files,
        .after_clock_step = cancel_timer_files});

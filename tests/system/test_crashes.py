@@ -12,6 +12,17 @@ from test_redis import Connection
 
 CRASH = b"os.abort()"
 DEADLOCK = b"next(numbers), threading.Event().wait()"
+CIRCLE = """
+import ctypes
+lock, first, second = ctypes.CDLL(None).pthread_mutex_lock, (ctypes.c_long * 8)(), (ctypes.c_long * 8)()
+threading.Timer(3600, int).start()
+def close_circle():
+    lock(first)
+    has_second = threading.Event()
+    threading.Thread(target=lambda: (lock(second), has_second.set(), lock(first))).start()
+    has_second.wait()
+    lock(second)
+"""
 # This one dies of a connection that is reset.
 FRAGILE = [*obliging.COMMAND[:-1], obliging.SERVER.replace("receive(key.fileobj)", "key.fileobj.recv(4096)")]
 assert FRAGILE != obliging.COMMAND
@@ -118,16 +129,24 @@ class Crashes(FaultTest):
     def test_a_deadlock_is_undone_in_periodic_mode_too(self):
         self.assert_outlasts_a_deadlock(mode="periodic")
 
+    def test_so_is_a_circle_of_mutexes_though_other_threads_have_timers(self):
+        lab, count = self.start_counter()
+        ask(self.connect(lab), f"exec({CIRCLE!r}, globals())")
+        self.assert_is_reset(lab, b"next(numbers), close_circle()")
+        self.assertEqual(count(), 1)
+
     def test_a_wait_that_the_outside_can_end_is_no_deadlock(self):
         lab, count = self.start_counter()
         client, epoch = self.connect(lab, timeout_s=30), lab.status()["epoch"]
-        setup = "import ctypes, signal; libc = ctypes.CDLL(None); signal.signal(1, lambda *_: 0)"
+        setup = "import ctypes, signal; libc = ctypes.CDLL(None)"
         ask(client, f"exec({setup!r}, globals())")
-        for number, file in enumerate(["libc.inotify_init()", "libc.signalfd(-1, (ctypes.c_uint64 * 16)(512), 0)"], 1):
+        blocked = "[signal.pthread_sigmask(0, [10]), libc.signalfd(-1, (ctypes.c_uint64 * 16)(512), 0)][1]"
+        handled = "[signal.signal(1, lambda *_: 0), os.pipe()[0]][1]"
+        for number, (file, signal, result) in enumerate([(blocked, "USR1", b"128"), (handled, "HUP", b"-1")], 1):
             client.sendall(f"libc.read({file}, ctypes.create_string_buffer(4096), 4096)".encode())
             time.sleep(0.3)
-            lab.command("abreast", "primary", "signal", "HUP")
-            self.assertEqual(client.recv(4096), b"-1")
+            lab.command("abreast", "primary", "signal", signal)
+            self.assertEqual(client.recv(4096), result)
             self.assertEqual((count(), lab.status()["epoch"]), (number, epoch))
 
     def test_a_lone_server_that_is_killed_under_load_comes_back_and_resets_nobody(self):

@@ -7,13 +7,14 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "guest/operators_signals.h"
 
 namespace abreast::admin {
 
 SignalOrder SignalOrder::parse(std::string_view name, uint64_t id) {
   if (id == 0) throw Error("A signal's id can't be 0.");
   if (name.starts_with("SIG")) name.remove_prefix(3);
-  for (int signal : {SIGHUP, SIGUSR1, SIGUSR2, SIGWINCH, SIGQUIT}) {
+  for (int signal : guest::kOperatorsSignals) {
     if (name == sigabbrev_np(signal)) return {static_cast<uint8_t>(signal), id};
   }
   throw Error(

@@ -53,8 +53,8 @@ inline uint8_t may_hang_unseen() {
          (FutexWait::sum + deaf_thread_count + thread_count) % kPrime;
 }
 
-// Nothing can ever wake the server: each thread waits for another, and no timer is set. Signals
-// from outside don't reach it. That is a deadlock whatever they wait for, and it takes no twin to
+// Nothing can ever wake the server: each thread waits for another, and no timer is set. Only an
+// operator's signal could. That is a deadlock whatever they wait for, and it takes no twin to
 // tell.
 inline bool are_endless() {
   return deaf_thread_count == thread_count && !server_has_timer() &&

@@ -17,6 +17,7 @@ Immortal<std::array<Waits, 64>> waits_by_thread;
 size_t wait_count = 0;
 size_t parked_count = 0;
 size_t deadlock_count = 0;
+bool has_new_circle = false;
 
 Waits& waits_of(int thread_id) {
   return (*waits_by_thread)[static_cast<unsigned>(thread_id) % waits_by_thread->size()];
@@ -44,6 +45,7 @@ MutexWait::MutexWait(const uint32_t* word, uint32_t expected) : word_(word) {
   if (!is_held_mutex(word, expected)) return;
   is_deadlocked_ = closes_a_circle();
   deadlock_count += is_deadlocked_ ? 1 : 0;
+  has_new_circle |= is_deadlocked_ && mutex_at(word).__owner != thread_id_;
   ++wait_count;
   parked_count += is_parked_ ? 1 : 0;
   waits_of(thread_id_).push_back(*this);
@@ -68,6 +70,10 @@ bool MutexWait::closes_a_circle() const {
 }
 
 size_t MutexWait::weight() { return parked_count + (wait_count > parked_count ? 1 : 0); }
+
+bool MutexWait::take_new_circle() {
+  return std::exchange(has_new_circle, false) && deadlock_count > 0;
+}
 
 size_t MutexWait::deadlocks() { return deadlock_count; }
 

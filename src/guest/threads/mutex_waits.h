@@ -20,6 +20,9 @@ class MutexWait {
   static size_t weight();
   // How many circles there are of threads that each wait for the next.
   static size_t deadlocks();
+  // Whether two or more threads have closed one since the last call. A thread that waits for a
+  // mutex of its own may be using it as a semaphore.
+  static bool take_new_circle();
 
   ListLink link;
 

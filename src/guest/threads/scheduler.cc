@@ -57,8 +57,12 @@ void publish_progress() {
 
 uint8_t as_reported(size_t count) { return std::min<size_t>(count, UINT8_MAX); }
 
+// A handler may write to a pipe or post a semaphore, but it may not unlock a mutex.
 bool cannot_wake() {
-  return !server_has_ended() && inner_waits::are_endless() && inner_waits::OutsideWait::count == 0;
+  if (server_has_ended()) return false;
+  if (MutexWait::take_new_circle()) return true;
+  return inner_waits::are_endless() && inner_waits::OutsideWait::count == 0 &&
+         (MutexWait::deadlocks() > 0 || !hooks.handles_operators_signal());
 }
 
 void report_oldest(int64_t next_ns, size_t runaway_threads) {

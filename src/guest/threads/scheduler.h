@@ -16,6 +16,7 @@ struct BatchHooks {
   void (*flush)();
   int64_t (*next_timer_ns)();
   bool (*is_listening)();
+  bool (*handles_operators_signal)();
   void (*before_cut)();
   void (*after_cut)();  // when the image may be the twin's
   void (*after_clock_step)();

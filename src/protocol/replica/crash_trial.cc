@@ -57,6 +57,9 @@ UnsavedPackets with_only(uint8_t flags, const UnsavedPackets& packets) {
 
 bool CrashTrial::has_just_deadlocked(const wire::Consumed& consumed) {
   unsaved_.on_consumed(consumed);
+  // A state that deadlocks by itself is kept, but it has not lived.
+  if (stage_ == Stage::kNoInput && consumed.cannot_wake != 0 && !turns_.empty())
+    turns_.front().blame = 0;
   const bool could_wake = std::exchange(could_wake_, consumed.cannot_wake == 0);
   return could_wake && !could_wake_ && consumed.not_listening == 0 &&
          consumed.phase == wire::ServerPhase::kServing && !unsaved_.empty();
@@ -232,8 +235,6 @@ void CrashTrial::on_awaited_batch_saved() {
     return begin(!turns_.empty() && turns_.front().blame > 0 ? Stage::kNoInput : Stage::kTurns);
   }
   if (stage_ == Stage::kTurns) turns_.pop_front();
-  // A state that has deadlocked by itself is kept, but it has not lived.
-  if (!turns_.empty() && !could_wake_) turns_.front().blame = 0;
   judge_first_turn();
 }
 

@@ -242,7 +242,9 @@ struct Consumed {
   // have missed a wake-up and look idle, and a twin that has not differed is worth keeping.
   // From 2 on it is a digest of what the threads wait for. An earlier runtime says just 1.
   uint8_t may_hang_unseen = 0;
-  uint8_t cannot_wake = 0;  // each thread waits for another, and no timer is set
+  // Each thread waits for another, and no timer is set. Or several have closed a circle of mutexes
+  // in this very batch.
+  uint8_t cannot_wake = 0;
   uint8_t has_several_cores = 0;
   Repeats repeats = Repeats::kNever;
   uint8_t spare[2] = {};
