@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "support/known_bug.h"
+
 namespace abreast::replica {
 namespace {
 
@@ -29,7 +31,7 @@ class CrashTrialTest : public testing::Test {
     append(batch, bytes_of(wire::Batch{.packet_count = 1, .number = ++batch_}));
     append(batch, bytes_of(wire::InPacket{}));
     wire::append_packet(
-        batch, {.source = kClient, .source_port = port, .flags = flags, .payload = payload});
+        batch, {.source = client_, .source_port = port, .flags = flags, .payload = payload});
     trial_.on_input(batch_, batch);
   }
   void finish_batch() { EXPECT_FALSE(trial_.has_just_deadlocked({.batch = batch_})); }
@@ -76,6 +78,7 @@ class CrashTrialTest : public testing::Test {
   QuietPlatform platform_;
   Clocks clocks_{Time(1h)};
   CrashTrial trial_{platform_, clocks_};
+  wire::Ipv4Address client_ = kClient;
   uint64_t batch_ = 0;
   uint64_t saved_ = 0;
   int deaths_ = 0;
@@ -238,6 +241,16 @@ TEST_F(CrashTrialTest, GivesUpOnlyOnAStateThatCrashesWithNoInput) {
   trial_.dismiss();
   die();
   EXPECT_FALSE(trial_.state_cannot_go_on());
+}
+
+TEST_F(CrashTrialTest, AndOnOneThatEveryRequestCrashes) {
+  for (uint16_t port = 1; port <= 20; ++port) {
+    client_ = {port};
+    feed(port);
+    die();
+    run({port});
+  }
+  support::known_bug(791, [&] { EXPECT_TRUE(trial_.state_cannot_go_on()); });
 }
 
 TEST_F(CrashTrialTest, TriesAStateThatCrashesByItselfLessAndLessOften) {
