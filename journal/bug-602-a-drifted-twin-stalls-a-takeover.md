@@ -6,7 +6,7 @@ Found by: outside testing.
 
 **Cause.** To keep [a hang](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md) from being copied, such a twin was never overwritten for drift. The backup's disk and the spare hold the primary's memory, so all of the difference was written and sent while clients waited.
 
-**Fix.** The runtime reports a digest of how many threads there are, and of the futexes at which they wait. Beyond 48 MiB the backup installs the first checkpoint at which both digests agree.
+**Fix.** The runtime reports a digest of how many threads there are, of what they wait for, and of [how often they have woken each other](bug-793-a-hang-at-a-descriptor-is-copied.md). Beyond 48 MiB the backup installs the first checkpoint at which both digests agree.
 
 | also considered | why not |
 |---|---|
@@ -15,6 +15,6 @@ Found by: outside testing.
 | Install the last checkpoint at the takeover | The shadow may be in the middle of the next, and without storage the twin is ahead of it. |
 
 **What is left.** While the digests differ the drift still has no bound, and beyond 160 MiB the obstacle `twin_has_drifted` says so. That goes for a runtime of an earlier release too.
-A thread that has missed its wake-up waits where its twin does, so 48 MiB of drift now copies it, as any miscompare does. So it does one other hang in 127, if the numbers of threads agree.
+The digest has seven bits beside the parity of the threads' number, so about one hang in 127 passes it.
 
 **Test.** `test_drift_is_undone_while_the_threads_of_both_twins_wait_alike` in [test_threads.py](../tests/system/test_threads.py). The two before it show that a hang is still not copied.

@@ -172,6 +172,12 @@ std::string answer(const std::string& command) {
   if (command == "sow") std::thread([] { fuse ? sem_wait(&item) : sem_post(&harvest); }).detach();
   if (command == "drift") std::thread(drift).detach();
   if (command == "keep house") std::thread(keep_house).detach();
+  if (command == "hire") {
+    std::thread([] {
+      while (sem_wait(&item) == 0) sem_post(&harvest);
+    }).detach();
+  }
+  if (command == "order" && !fuse) sem_post(&item);
   if (command == "reap") sem_wait(&harvest);
   if (command == "forget") {
     std::thread([] {

@@ -159,12 +159,16 @@ class Threads(ServerTest):
     def test_nor_with_storage_because_the_twins_have_drifted_apart(self):
         self.hang_and_drift(storage=None)
 
-    def hang_and_drift(self, storage):
+    def test_nor_is_a_missed_wake_up(self):
+        self.hang_and_drift(storage=None, commands=["hire", "order"])
+
+    def hang_and_drift(self, storage, commands=("sow",)):
         lab = self.start_server(["tests/threaded_server"], storage=storage)
         ask, reaper = self.asker(lab), self.connect(lab, port=PORT)
         status, address = lab.status(), int(ask("fuse"))
         self.light_fuse(status, address)
-        ask("sow")
+        for command in commands:
+            ask(command)
         ask("drift")
         with open(f"/proc/{status['guest_pid']}/mem", "rb", buffering=0) as memory:
             while os.pread(memory.fileno(), 1, address) != b"\0":

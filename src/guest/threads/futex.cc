@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "guest/core/refusals.h"
-#include "guest/threads/inner_waits.h"
 #include "guest/threads/interest.h"
 #include "guest/threads/mutex_waits.h"
 
@@ -33,7 +32,6 @@ long wait(const uint32_t* word, int operation, uint32_t expected, const timespec
   // Another core may have changed it, and found nobody to wake.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (*word != expected) return -EAGAIN;
-  const inner_waits::FutexWait wait(word);
   Woken woken = suspend_until(
       deadline, mutex_wait && mutex_wait->counts() ? Awaited::kMutex : Awaited::kOther);
   // Whatever came first: its waker has counted it, and won't wake another in its place.

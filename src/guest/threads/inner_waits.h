@@ -32,25 +32,16 @@ struct OutsideWait {
 
 inline bool any() { return wait_count > 0 || now_ns() < handover_counts_until_ns; }
 
-// For as long as a thread waits at that word.
-class FutexWait {
- public:
-  explicit FutexWait(const uint32_t* word) : address_(reinterpret_cast<uintptr_t>(word)) {
-    sum += address_;
-  }
-  ~FutexWait() { sum -= address_; }
-  static inline uintptr_t sum = 0;
-
- private:
-  const uintptr_t address_;
-};
+inline uintptr_t sum_of_awaited_keys = 0;  // of each Interest
+// A thread that has missed one waits just where its twin does.
+inline size_t wake_up_count = 0;
 
 // See wire::Consumed. One thread more always gives another digest.
 inline uint8_t may_hang_unseen() {
   constexpr size_t kPrime = 127;
   if (thread_count <= 1 && deaf_thread_count == 0) return 0;
   return 2 + thread_count % 2 * kPrime +
-         (FutexWait::sum + deaf_thread_count + thread_count) % kPrime;
+         (sum_of_awaited_keys + wake_up_count + deaf_thread_count + thread_count) % kPrime;
 }
 
 // Nothing can ever wake the server: each thread waits for another, and no timer is set. Only an
@@ -84,6 +75,7 @@ class Wait {
 
 // The thread is started or woken, by another or else by a batch. A mutex only delays its work.
 inline void note_turn(Thread& thread, bool is_from_thread) {
+  if (is_from_thread && thread.awaited != Awaited::kMutex) ++wake_up_count;
   thread.was_handed_work = thread.awaited == Awaited::kMutex
                                ? thread.was_handed_work && !thread.is_helper
                                : is_from_thread;

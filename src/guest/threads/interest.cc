@@ -1,6 +1,7 @@
 #include "guest/threads/interest.h"
 
 #include "guest/core/immortal.h"
+#include "guest/threads/inner_waits.h"
 
 namespace abreast::guest {
 namespace {
@@ -35,7 +36,11 @@ size_t take_interests(const void* key, uint32_t events, size_t most, Act act) {
 
 }  // namespace
 
+Interest::~Interest() { inner_waits::sum_of_awaited_keys -= first_key; }
+
 void Interest::start(const void* at, uint32_t any_of) {
+  const auto number = reinterpret_cast<uintptr_t>(at);
+  inner_waits::sum_of_awaited_keys += number - std::exchange(first_key, number);
   key = at;
   events = any_of;
   thread = running_thread;

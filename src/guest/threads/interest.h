@@ -10,11 +10,13 @@ namespace abreast::guest {
 // The running thread wants to be woken by any of `events` at `key`. That lasts until it happens, or
 // until this object is destroyed. The key is never followed, so it may outlive what it points to.
 struct Interest : heap::Allocated {
+  ~Interest();
   void start(const void* at, uint32_t any_of);
   bool has_happened() const { return !link.is_linked(); }
 
   ListLink link;
   const void* key = nullptr;
+  uintptr_t first_key = 0;  // before any move
   uint32_t events = 0;
   Thread* thread = nullptr;
   Interest* next = nullptr;  // for Interests

@@ -240,7 +240,7 @@ struct Consumed {
   ServerPhase phase = ServerPhase::kServing;
   // The server has several threads, or its one waits for something other than clients. So one may
   // have missed a wake-up and look idle, and a twin that has not differed is worth keeping.
-  // From 2 on it is a digest of what the threads wait for. An earlier runtime says just 1.
+  // From 2 on it is a digest of the threads' waits and wake-ups. An earlier runtime says just 1.
   uint8_t may_hang_unseen = 0;
   // Each thread waits for another, and no timer is set. Or several have closed a circle of mutexes
   // in this very batch.
