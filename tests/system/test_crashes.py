@@ -12,6 +12,12 @@ from test_redis import Connection
 
 CRASH = b"os.abort()"
 DEADLOCK = b"next(numbers), threading.Event().wait()"
+SLOW_HANDLER = """
+import ctypes
+libc = ctypes.CDLL(None)
+handler = ctypes.CFUNCTYPE(None, ctypes.c_int)(lambda _: (libc.usleep(300_000), libc.abort()))
+libc.signal(11, handler)
+"""
 CIRCLE = """
 import ctypes
 lock, first, second = ctypes.CDLL(None).pthread_mutex_lock, (ctypes.c_long * 8)(), (ctypes.c_long * 8)()
@@ -71,8 +77,7 @@ class Crashes(FaultTest):
 
     def test_and_there_with_a_server_that_is_replaced_before_it_has_died(self):
         lab, count = self.start_counter(mode="periodic", spares=1)
-        # The handler is sleep(), and is given 11 for its seconds.
-        ask(self.connect(lab), "[libc := __import__('ctypes').CDLL(None), libc.signal(11, libc.sleep)][1]")
+        ask(self.connect(lab), f"exec({SLOW_HANDLER!r}, globals())")
         self.assert_is_reset(lab, b"libc.strlen(0)")
         self.assertEqual(count(), 1)
 
