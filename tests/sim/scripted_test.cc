@@ -272,6 +272,8 @@ TEST(Scripted, AJoinerUndoesNoSignalThatWasConfirmed) {
 
 TEST(Scripted, AJoinerThatDiesBeforeItsHelloKeepsNoSpareOut) { expect_to_pass("silent_joiner"); }
 
+TEST(Scripted, NorOneThatWithdrawsBeforeIt) { expect_to_pass("withdrawal_before_hello"); }
+
 TEST(Scripted, NorDoesAFaultyMachineThatHasRestarted) {
   expect_to_pass("faulty_joiner_beats_spare");
 }

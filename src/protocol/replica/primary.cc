@@ -457,7 +457,11 @@ bool Primary::on_message(const Message& message) {
     peer_->lose_guest();
     return true;
   }
-  if (!checkpointer_) return false;
+  if (!checkpointer_) {
+    const bool withdraws = std::holds_alternative<Withdraw>(message.body);  // and so can this
+    if (withdraws) peer_->lose("it gave its join up");
+    return withdraws;
+  }
   if (const auto* ack = std::get_if<HeartbeatAck>(&message.body)) {
     on_ack(*ack);
     // A checkpoint counts as confirmed from when its install begins.
