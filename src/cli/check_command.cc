@@ -10,6 +10,7 @@
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/settings.h"
+#include "io/etcd/etcd_access.h"
 #include "io/launch/program.h"
 #include "io/launch/runtime_interface.h"
 #include "io/link/tls_context.h"
@@ -130,6 +131,7 @@ bool check_joining(const config::Config& config, const std::vector<config::Confi
 bool check_all(const Target& target, bool must_join, Warnings& warnings) {
   config::Config config = target.load();
   check_link(config.link, warnings);
+  const io::EtcdAccess readable(config.arbiter);
   check_storage(config.storage, warnings);
   std::vector<config::Config> services;
   if (config.in_fleet()) {

@@ -1,18 +1,13 @@
 #include <fmt/core.h>
 
-#include <thread>
-
-#include "cli/command.h"
+#include "cli/orders.h"
 #include "cli/progress.h"
-#include "daemon/admin/deploy_json.h"
 #include "guest/control.h"
 
 namespace abreast::cli {
 namespace {
 
 using Json = nlohmann::json;
-
-constexpr Duration kLookEvery = 10ms;
 
 struct Options {
   Target target;
@@ -49,14 +44,8 @@ replica::DeployOrder order_for(const config::Config& config, const Options& opti
 
 Json attempt(const config::Config& config, const replica::DeployOrder& order) {
   Progress progress;
-  Json report = ask(config, admin::deploy_command(order));
-  for (const Json id = report.at("id"); report.at("under_way");) {
-    progress.show(kProgress.at(report.at("stage")));
-    std::this_thread::sleep_for(kLookEvery);
-    report = ask(config, "last-deploy");
-    if (report.at("id") != id) throw Error("Another deploy has followed. See `abreast history`.");
-  }
-  return report;
+  return run_trial(config, order,
+                   [&](const std::string& stage) { progress.show(kProgress.at(stage)); });
 }
 
 void confirm(const config::Config& config, const Options& options, const char* loss) {
@@ -84,7 +73,7 @@ void deploy(const config::Config& config, const Options& options) {
   const double stall_ms = report.at("stall_ms");
   if (report.at("stage") == "interrupted") {
     throw Error(reason +
-                " Nothing is lost, and `abreast status` on the primary says which build runs.");
+                " `abreast status` says whether the service goes on, and with which build.");
   }
   if (report.at("stage") != "done") {
     throw Error(

@@ -2,11 +2,14 @@
 
 #include <thread>
 
+#include "daemon/admin/deploy_json.h"
+
 namespace abreast::cli {
 
 using Json = nlohmann::json;
 
 constexpr Duration kChangeTakesAtMost = 10s;
+constexpr Duration kLookEvery = 10ms;
 
 Json wait_on_primary(const config::Config& config, const char* failure,
                      const std::function<bool(const Json&)>& holds) {
@@ -17,6 +20,18 @@ Json wait_on_primary(const config::Config& config, const char* failure,
     std::this_thread::sleep_for(5ms);
   }
   throw Error(failure);
+}
+
+Json run_trial(const config::Config& config, const replica::DeployOrder& order,
+               const std::function<void(const std::string&)>& on_stage) {
+  Json report = ask(config, admin::deploy_command(order));
+  for (const Json id = report.at("id"); report.at("under_way");) {
+    on_stage(report.at("stage"));
+    std::this_thread::sleep_for(kLookEvery);
+    report = ask(config, "last-deploy");
+    if (report.at("id") != id) throw Error("Another deploy has followed. See `abreast history`.");
+  }
+  return report;
 }
 
 void wait_for_backups_copy(const config::Config& config, const char* failure) {

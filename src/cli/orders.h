@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
+#include "protocol/replica/build_trial.h"
 
 namespace abreast::cli {
 
@@ -12,5 +13,8 @@ nlohmann::json wait_on_primary(const config::Config& config, const char* failure
 // Until all that the guest has done so far would survive a failover, in whatever mode, and with
 // storage its orders would survive a power cut.
 void wait_for_backups_copy(const config::Config& config, const char* failure);
+// Orders a deploy or a rehearsal, and gives the primary's last report of it.
+nlohmann::json run_trial(const config::Config& config, const replica::DeployOrder& order,
+                         const std::function<void(const std::string&)>& on_stage);
 
 }  // namespace abreast::cli

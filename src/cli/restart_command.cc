@@ -11,9 +11,11 @@ namespace abreast::cli {
 namespace {
 
 constexpr Duration kLookEvery = 200ms;
+constexpr Duration kDiskCatchesUpWithin = 10s;
 
 struct Options {
   bool confirmed = false;
+  bool as_configured = false;
   int timeout_s = 120;
 };
 
@@ -28,13 +30,45 @@ replica::Record stored_record(const config::Config& config) {
   return *record;
 }
 
-// The record's count rises before the server has started.
+// A disk that is only catching up soon counts.
+replica::Record record_once_disks_count(const config::Config& config) {
+  for (const Time end = Clock::now() + kDiskCatchesUpWithin;;
+       std::this_thread::sleep_for(kLookEvery)) {
+    replica::Record record = stored_record(config);
+    const std::optional<replica::Member> member = daemon::replica_without_disk(record);
+    const auto said = member ? daemon::ask_machine(config, member->address) : std::nullopt;
+    if (!said || said->witness != member) return record;
+    if (Clock::now() < end) continue;
+    throw Error(
+        fmt::format("The disk of {0} doesn't count, so nothing was restarted. Mend that disk, or "
+                    "stop `abreast` on {0}, and run this again.",
+                    said->witness.name));
+  }
+}
+
+// The record's count rises before the server has started, and stays if the old state comes back.
 bool has_restarted(const config::Config& config, const replica::Record& before) {
   const replica::Record now = stored_record(config);
   if (now.lineage != before.lineage) throw Error("The service has been created anew meanwhile.");
   if (now.restarts == before.restarts) return false;
   const auto said = daemon::ask_machine(config, now.primary.address);
-  return said && said->witness == now.primary && said->answers;
+  if (!said || said->witness != now.primary) return false;
+  if (said->restarted_in > before.epoch) return said->answers;
+  if (now.reason != replica::kRecoveredReason || !said->answers) return false;
+  throw Error(
+      "The new server ended before it was saved, and the old one is back, with its memory and its "
+      "connections. The machines' logs say why.");
+}
+
+// Or a service that is serving would lose its memory at some later time.
+[[noreturn]] void give_up(const config::Config& config, const replica::Record& before) {
+  const replica::Record now = stored_record(config);
+  const auto said = daemon::ask_machine(config, now.primary.address);
+  if (now.restarts != before.restarts || !said || said->witness != now.primary)
+    throw Error("The server is not running yet, and the order stands. See `abreast status`.");
+  daemon::withdraw_restart(config);
+  throw Error(
+      "The replicas have not obeyed, so the order has been withdrawn. See `abreast status`.");
 }
 
 void restart(const Target& target, const Options& options) {
@@ -48,14 +82,12 @@ void restart(const Target& target, const Options& options) {
                config.service.name);
     demand_service_name(config);
   }
-  const replica::Record record = stored_record(config);
-  daemon::order_restart(config, record);
+  const replica::Record record = record_once_disks_count(config);
+  daemon::order_restart(config, record, options.as_configured);
   fmt::print("Restarting {}.\n", config.service.name);
   std::fflush(stdout);
   for (const Time end = Clock::now() + options.timeout_s * 1s; !has_restarted(config, record);) {
-    if (Clock::now() >= end) {
-      throw Error("The server is not running yet, and the order stands. See `abreast status`.");
-    }
+    if (Clock::now() >= end) give_up(config, record);
     std::this_thread::sleep_for(kLookEvery);
   }
   fmt::print("The server has started anew, on its files.\n");
@@ -69,6 +101,10 @@ void add_restart_command(CLI::App& app) {
       add_command(app, "restart", "Starts the server anew on its files, after a crash or a hang",
                   [=](const Target& target) { restart(target, *options); });
   command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name");
+  // This undoes a deploy whose build can't run. It is off because the files may name an older build
+  // by oversight. journal/bug-642-a-deployed-flaw-had-no-way-back.md
+  command->add_flag("--as-configured", options->as_configured,
+                    "Runs the files' guest.command, environment and cores, and not the service's");
   command->add_option("--timeout", options->timeout_s, "Seconds to wait for the server to start")
       ->capture_default_str()
       ->check(CLI::Range(1, 86400));

@@ -8,6 +8,7 @@
 #include "cli/doctor/trial.h"
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/releases.h"
 #include "daemon/loop/settings.h"
 #include "io/disk/folder.h"
 #include "io/disk/open_files.h"
@@ -62,7 +63,8 @@ void refuse_if_unlike(const config::Config& config, const replica::ServiceDescri
                       launch::GuestFiles copies) {
   std::optional<std::string> obstacle = "service.mode differs";
   if (service.mode == config.service.mode) {
-    launch::GuestProcess::Options options = daemon::guest_options(config);
+    launch::GuestProcess::Options options =
+        daemon::with_release(daemon::guest_options(config), service.fingerprint.release);
     options.copies = std::move(copies);
     doctor::Trial trial(options, kGuestStartsWithin);
     obstacle = trial.alive() ? replica::obstacle_to_joining(trial.process().fingerprint(),
@@ -149,6 +151,10 @@ void restore_from(store::ArchiveReader& archive, const config::Config& config, b
 
 void restore(const config::Config& config, const fs::path& path, bool confirmed) {
   const config::StorageKey key = config::load_storage_key(config.storage);
+  if (std::error_code unknown; fs::exists(path, unknown) && !fs::is_regular_file(path, unknown)) {
+    throw Error(fmt::format("{} is no regular file. Copy the archive into one, and restore that.",
+                            path.string()));
+  }
   disk::OpenFiles file;
   file.add(store::kArchiveName.text(),
            Descriptor(or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string())),

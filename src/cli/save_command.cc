@@ -168,8 +168,8 @@ store::OnProgress at_a_pace(store::OnProgress show) {
 // An earlier archive of that name stays until this one is whole.
 class Draft {
  public:
-  explicit Draft(fs::path archive) : archive_(std::move(archive)) {
-    if (fs::exists(archive_) && !fs::is_regular_file(archive_))
+  explicit Draft(const fs::path& archive) : archive_(fs::weakly_canonical(archive)) {
+    if (fs::is_symlink(archive_) || (fs::exists(archive_) && !fs::is_regular_file(archive_)))
       throw Error(archive_.string() + " is no regular file. Give the name of a file to write.");
     const int fd = or_throw(mkostemp(path_.data(), O_CLOEXEC), "create " + archive_.string());
     file.add(store::kArchiveName.text(), Descriptor(fd), archive_);

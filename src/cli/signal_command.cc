@@ -1,5 +1,8 @@
 #include <fmt/core.h>
 
+#include <csignal>
+#include <thread>
+
 #include "base/random.h"
 #include "cli/orders.h"
 #include "daemon/admin/signal_order.h"
@@ -10,7 +13,46 @@ namespace {
 struct Options {
   std::string name;
   uint64_t id = random_number() | 1;
+  bool skips_rehearsal = false;
 };
+
+constexpr Duration kPairSettlesWithin = 10s;
+constexpr Duration kTryAgainAfter = 200ms;
+
+// It goes on listening, and drops each client that it accepts, so no rehearsal shows that.
+void refuse_to_reload_nginx(const config::Config& config, const admin::SignalOrder& order) {
+  const nlohmann::json release = ask(config, "status").at("release");
+  const config::Path program = release.contains("program")
+                                   ? release.at("program").get<std::string>()
+                                   : config.guest.command.front();
+  if (order.signal != SIGHUP || !program.filename().string().starts_with("nginx")) return;
+  throw Error(
+      "nginx can't reload in one process, and would drop every new client, so SIGHUP was not "
+      "given. Use `abreast deploy`.");
+}
+
+// The primary refuses while a backup joins or leaves.
+nlohmann::json rehearsal_of(const config::Config& config, const admin::SignalOrder& order) {
+  for (const Time end = Clock::now() + kPairSettlesWithin;;
+       std::this_thread::sleep_for(kTryAgainAfter)) {
+    try {
+      return run_trial(config, {.rehearsed_signal = order.signal}, [](const std::string&) {});
+    } catch (const Error& error) {
+      if (Clock::now() < end) continue;
+      throw Error(fmt::format(
+          "{} So {} could not be rehearsed, and was not given. `--unrehearsed` gives it anyway.",
+          error.what(), order.name()));
+    }
+  }
+}
+
+void refuse_if_harmful(const config::Config& config, const admin::SignalOrder& order) {
+  refuse_to_reload_nginx(config, order);
+  const nlohmann::json report = rehearsal_of(config, order);
+  if (report.at("stage") == "done") return;
+  throw Error(
+      fmt::format("{} So {} was not given.", report.at("reason").get<std::string>(), order.name()));
+}
 
 void run(const config::Config& config, const Options& options) {
   const auto order = admin::SignalOrder::parse(options.name, options.id);
@@ -18,6 +60,7 @@ void run(const config::Config& config, const Options& options) {
   auto give = [&] { return ask(config, order.command()).at("outcome").get<std::string>(); };
   if (ask(config, "status").at("role") != "primary")
     throw Error("Only the primary can signal the server. `abreast status` names it.");
+  if (!options.skips_rehearsal) refuse_if_harmful(config, order);
   std::string outcome;
   try {
     wait_on_primary(config, "The guest has not taken the signal.",
@@ -45,6 +88,10 @@ void add_signal_command(CLI::App& app) {
   add_file_argument(*command, *target);
   command->add_option("--id", options->id,
                       "Repeats a command that failed, without a second signal");
+  // This reaches a server that has no checkpoint to go back to. It is off because a signal that
+  // ends the server then loses its memory. journal/bug-643-a-reload-ended-the-server.md
+  command->add_flag("--unrehearsed", options->skips_rehearsal,
+                    "Gives it without first trying whether the server outlives it");
   command->callback([=] { run(target->load(), *options); });
 }
 

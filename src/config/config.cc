@@ -183,6 +183,8 @@ void check_arbiter(Document& file, const Arbiter& arbiter) {
     bool secure = endpoint.starts_with("https://");
     endpoints.must(secure || endpoint.starts_with("http://"),
                    "each start with http:// or https://");
+    endpoints.must(endpoint.find_first_of(", ") == std::string::npos,
+                   "each be one URL, in a string of its own");
     endpoints.must(secure || !has_credentials,
                    "all start with https:// when a user, certificate or authority is given");
   }

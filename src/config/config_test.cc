@@ -119,6 +119,7 @@ TEST(Config, EachMistakeGetsOneSentenceWithItsLine) {
       {changed("0.10", "0.256"), "6: service.address must be an IPv4 address"},
       {changed(":7400", ":70000"), "9: link.address must be an IPv4 address and a port"},
       {changed("198.18.1.1", "198.18.0.10"), "9: link.address must differ from service.address."},
+      {changed("http://", "http://a,http://"), "14: arbiter.endpoints must each be one URL"},
       {changed("http://", ""), "14: arbiter.endpoints must each start with http:// or https://."},
       {changed("[guest]", "user = 'u'\npassword_file = 'p'\n[guest]"),
        "14: arbiter.endpoints must all start with https://"},

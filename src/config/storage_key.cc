@@ -33,15 +33,17 @@ StorageKey parse_key(std::string text, const std::string& source) {
   return key;
 }
 
+// A command in a shell is passed no credentials, but root can read those of the running unit.
 Path credential_file(const std::string& name) {
-  const char* folder = std::getenv("CREDENTIALS_DIRECTORY");
-  if (folder == nullptr) {
-    throw Error(fmt::format(
-        "storage.key_credential names {0}, but systemd has passed no credentials: give the unit "
-        "LoadCredentialEncrypted={0}, or set CREDENTIALS_DIRECTORY.",
-        name));
-  }
-  return Path(folder) / name;
+  if (const char* folder = std::getenv("CREDENTIALS_DIRECTORY")) return Path(folder) / name;
+  Path units = Path("/run/credentials/abreast.service") / name;
+  if (access(units.c_str(), R_OK) == 0) return units;
+  throw Error(fmt::format(
+      "storage.key_credential names {0}, but systemd has passed no credentials, and no running "
+      "abreast.service has it: give the unit LoadCredentialEncrypted={0}, or run this command by "
+      "`systemd-run --pty --same-dir -p LoadCredentialEncrypted={0}`, or set "
+      "CREDENTIALS_DIRECTORY.",
+      name));
 }
 
 // The child leads a process group, and has the signals of a fresh process, and none of our input.

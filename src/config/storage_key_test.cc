@@ -52,6 +52,10 @@ TEST_F(StorageKeys, ComeFromAFileACredentialOrACommand) {
   EXPECT_THAT(load_storage_key(credential).bytes, Each(0x77));
 }
 
+TEST_F(StorageKeys, MayFollowAByteOrderMark) {
+  EXPECT_THAT(load_storage_key(in_file("\xEF\xBB\xBF" + sevens_)).bytes, Each(0x77));
+}
+
 TEST_F(StorageKeys, AnythingButAWholeKeyIsRefusedAndNotQuoted) {
   for (const std::string& text :
        {std::string(), sevens_.substr(2), sevens_.substr(1), sevens_ + "77", sevens_ + "x"}) {

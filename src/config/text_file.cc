@@ -17,6 +17,8 @@ std::string read_text_file(const std::filesystem::path& file, const std::string&
     text.append(chunk, count);
     if (text.size() > kMaxFileBytes) throw Error("Cannot " + action + ": it is over 1 MiB.");
   }
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
   return text;
 }
 

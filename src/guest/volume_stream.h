@@ -26,10 +26,12 @@ struct VolumeRecord {
     kFailure,   // the bytes say why the volumes can't be read
     kEnd,
     kClaim,  // of a path that has come, which has been the server's since `offset`: see claims.h
-    kRoom,   // first of all. The bytes are two 64-bit limits, on the files' bytes and names
+    kRoom,   // first of all. 64 bits each: the limits on bytes and names, and the last inode
     kState,  // at a deploy, before any file. The bytes are a block of state_records.h's
   };
 
+  // A kName or kHardLink whose path would be too long has only its name, and its folder's inode
+  // number as `offset`. A kHardLink with no bytes finds its file by the number in `status`.
   Kind kind = Kind::kEnd;
   uint16_t version = kVersion;
   uint32_t path_bytes = 0;

@@ -87,6 +87,8 @@ void Guest::step() {
   published_ -= 1 + batch.packet_count;
   world_.require(memory_->release == host_.guest_release().id,
                  "deploy: {}'s guest ran on the image of another release", name_);
+  if (fate == Fate::kNewExits && !is_on_trial() && (batch.flags & wire::Batch::kCut) == 0)
+    return host_.kill_guest();
   if (is_on_trial() && !change_phase()) return host_.kill_guest();
   fate == Fate::kSound ? run_batch(batch) : do_harm(batch);
   parking_ = (batch.flags & wire::Batch::kCut) != 0;

@@ -26,7 +26,8 @@ bool Guest::change_phase() {
   if (memory_->phase == ServerPhase::kEnded || !random_.percent(40) ||
       fate == (is_ending ? Fate::kOldNeverEnds : Fate::kNewHangs))
     return true;
-  if (!is_ending && fate == Fate::kNewExits) return false;
+  // Half of those builds are ready first, and exit only once they are to serve.
+  if (!is_ending && fate == Fate::kNewExits && (memory_->release & 2) == 0) return false;
   dirty(memory_->phase) = is_ending ? ServerPhase::kEnded : ServerPhase::kServing;
   return true;
 }

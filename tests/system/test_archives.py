@@ -1,6 +1,7 @@
 """`abreast save` makes an archive under load, and `abreast restore` brings it back on other machines."""
 
 import os
+import re
 import shutil
 import tempfile
 import time
@@ -127,7 +128,7 @@ class Archives(FaultTest):
         self.archive.write_bytes(whole)
         for file, old, new, words in (
             (lab.layout.file(STORAGE_KEY), None, "ab" * 32, "another storage key"),
-            (lab.layout.configuration("a"), '"-S"', '"-S", "-B"', "commands or environments differ"),
+            (lab.layout.configuration("a"), 'mode = "lockstep"', 'mode = "periodic"', "service.mode differs"),
         ):
             text = Path(file).read_text()
             Path(file).write_text(text.replace(old or text, new))
@@ -172,6 +173,27 @@ class Archives(FaultTest):
         lab.fault("rollback arbiter")
         lab.wait_for("the loss", lambda now: now["machines"][before["primary"]]["record_lost"], 20)
         self.assert_refused(self.abreast(lab, before["backup"], "save"), "rolled back")
+
+    def test_it_brings_its_command_along_and_is_saved_through_a_link(self):
+        lab, client = self.start_counter(storage=None)
+        self.assertEqual(ask(client, "next(numbers)"), 1)
+        self.archive.with_name("target").write_text("older")
+        self.archive.symlink_to("target")
+        self.save(lab, "a")
+        self.assertTrue(self.archive.is_symlink())
+        program = lab.state().nodes["a"].command[0]
+        self.assert_refused(lab.run_on("a", ["sh", "-c", f"echo | {program} restore /dev/fd/0"]), "no regular file")
+        lab.fault("kill all")
+        other = self.restore_elsewhere(lab, "a", guest=[*obliging.COMMAND, "another"], storage=None)
+        self.assertEqual(ask(self.connect(other, timeout_s=30), "next(numbers), sys.argv"), (2, ["-c"]))
+
+    def test_a_shell_saves_with_the_key_that_systemd_has_given_the_unit(self):
+        lab, _ = self.start_counter(storage=None)
+        settings = Path(lab.layout.configuration("a"))
+        settings.write_text(re.sub("key_file = .*", 'key_credential = "key"', settings.read_text()))
+        unseal = f"install -D {lab.layout.file(STORAGE_KEY)} /run/credentials/abreast.service/key"
+        script = f"mount -t tmpfs none /run; {unseal}; {lab.state().nodes['a'].command[0]} save {self.archive}"
+        self.assert_succeeds(lab.run_on("a", ["unshare", "--mount", "sh", "-ec", script]))
 
     def test_a_spare_names_the_machines_that_can_save(self):
         lab = self.start_lab(spares=1)

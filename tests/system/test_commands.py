@@ -141,6 +141,9 @@ class Files(CommandTest):
         self.assertEqual((result.returncode, report["ok"], report["error"]["line"]), (1, False, line))
         path.write_text(good.replace('key = "link.key"', 'key = "../ca.key"'))
         self.assert_says(abreast("check", path), 1, "ca.key")
+        login = '[arbiter]\nuser = "abreast"\npassword_file = "absent"'
+        path.write_text(good.replace("http://", "https://").replace("[arbiter]", login))
+        self.assert_says(abreast("check", path), 1, "password file")
 
 
 class Watching(CommandTest):

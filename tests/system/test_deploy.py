@@ -15,6 +15,7 @@ from support import CARDS, obliging
 from support.faults import FaultTest
 from support.obliging import ask
 from test_redis import Connection
+from test_upkeep import change_settings
 
 # No test depends on how long a build takes to start on a crowded machine.
 PATIENT = ["--timeout", "20"]
@@ -297,6 +298,16 @@ class OtherServers(DeployTest):
         lab.output_of("b", "restart", "--yes")
         self.assertEqual(ask(self.connect(lab, 20), "sys.argv[1], open('kept').read()"), ("second", "yes"))
 
+    def test_a_restart_as_configured_undoes_a_build_that_keeps_crashing(self):
+        lab = self.start(obliging.COMMAND)
+        self.assertEqual(ask(self.connect(lab), "open('kept', 'w').write('yes')"), 3)
+        flaw = "import os, threading; threading.Timer(2, os.abort).start()"
+        self.deploy(lab, [*obliging.COMMAND[:-1], flaw + obliging.SERVER], "--yes")
+        lab.wait_for("crashes", lambda _: "`abreast restart`" in lab.log("a") + lab.log("b"), 60)
+        lab.output_of("b", "restart", "--yes", "--as-configured")
+        lab.wait_protected(20)
+        self.assertEqual(ask(self.connect(lab, 20), "threading.active_count(), open('kept').read()"), (1, "yes"))
+
     def test_a_mount_goes_on_showing_the_volume(self):
         lab = self.start(())
         with self.load(lab):
@@ -344,3 +355,108 @@ class StoringServer(DeployTest):
             self.connect(self.lab, 30)
             deploy.result()
         self.assert_ledger_is_kept()
+
+    def test_a_new_build_that_has_accepted_nobody_may_try_to_run_a_helper(self):
+        self.deploy(self.lab, storing())
+        self.assertNotEqual(ask(self.client, "os.system('true')"), 0)
+        self.assert_ledger_is_kept()
+
+    def test_a_build_that_dies_of_the_request_that_waited_is_rolled_back(self):
+        with ThreadPoolExecutor() as pool:
+            deploy = pool.submit(self.lab.deploy, storing("time.sleep(3); eval = lambda _: os._exit(3)"), *PATIENT)
+            self.lab.wait_for("the trial", lambda _: "Clients wait while" in self.lab.log("a"))
+            self.assert_ledger_is_kept()
+            self.assert_rolled_back(deploy.result(), "exited with status 3")
+
+    def test_a_build_that_is_ready_before_it_fails_to_load_is_rolled_back(self):
+        loading = "tell('READY=1'); [os.fstat(5) for _ in range(50_000)]; os._exit(3)"
+        self.assert_rolled_back(self.lab.deploy(storing(loading), *PATIENT), "exited with status 3")
+        self.assert_ledger_is_kept()
+
+    def test_a_connection_that_the_old_build_closes_as_it_ends_is_not_lost_unasked(self):
+        self.connect(self.lab)
+        closing = "signal.signal(15, lambda *_, other=listener.accept()[0]: (other.close(), os._exit(0))) and 0"
+        self.assertEqual(ask(self.client, closing), 0)
+        self.assert_rolled_back(self.lab.deploy(storing(), *PATIENT), "left 1 of its connections")
+
+    def test_files_keep_their_inode_numbers_and_none_is_used_twice(self):
+        def numbers(names):
+            return ask(self.client, f"[os.fstat(os.open('{self.root}/' + n, os.O_CREAT)).st_ino for n in {names!r}]")
+
+        before = numbers("zyxw")
+        self.assertIsNone(ask(self.client, f"os.remove('{self.root}/w')"))
+        self.deploy(self.lab, storing())
+        self.assertEqual(numbers("zyx"), before[:3])
+        self.assertGreater(numbers("a")[0], max(before))
+
+
+class ChangedMachines(DeployTest):
+    """The service's state names what it runs, whatever has become of the machines' files."""
+
+    cores = 4
+
+    def assert_outlasts_a_power_cut(self, lab):
+        client = self.connect(lab, 30)
+        self.assertEqual(ask(client, "(balance := 900)"), 900)
+        lab.wait_protected()
+        self.cut_power(lab)
+        self.assertEqual(ask(client, "balance"), 900)
+
+    def change_environment(self, lab):
+        for machine in "ab":
+            change_settings(lab, machine, "guest", environment=["TZ=UTC"])
+
+    def test_a_service_that_was_never_deployed_keeps_its_environment(self):
+        lab = self.start_lab(guest=obliging.COMMAND)
+        self.change_environment(lab)
+        self.assert_outlasts_a_power_cut(lab)
+
+    def test_the_build_that_the_files_name_may_have_been_removed(self):
+        old = shutil.copy(built("authorizer"), self.root)
+        lab = self.start_lab(guest=[old, "--port", "8583", "--cards", "4096"])
+        self.change_environment(lab)
+        self.deploy(lab, obliging.COMMAND, "--drop-store", "--yes")
+        os.remove(old)
+        self.assert_outlasts_a_power_cut(lab)
+
+    def test_without_storage_a_machine_whose_disk_has_failed_joins_after_a_deploy(self):
+        lab = self.start_lab(guest=obliging.COMMAND, storage="none")
+        release = self.deploy(lab, [], "--yes")
+        lab.kill("b")
+        with open(lab.layout.file("b.disk"), "r+b") as disk:
+            disk.write(bytes(1 << 20))
+        lab.restart(20)
+        self.wait_until_all_run(lab, release)
+
+
+class LargeDeploys(DeployTest):
+    storage = "none"
+    cores = 4
+
+    def test_a_volumes_size_does_not_add_to_the_stall(self):
+        (self.root / "history").write_bytes(os.urandom(1 << 20) * 100)
+        lab = self.start_lab(cards=4096, set=[f'guest.volumes=["{self.root}"]'])
+        result = lab.deploy([], "--json", *PATIENT)
+        with self.known_bug(648):
+            self.assertTrue(result.returncode == 0 and json.loads(result.stdout)["stall_ms"] < 200, result)
+
+    def test_the_spare_has_the_new_build_as_soon_as_the_pair(self):
+        lab = self.start_lab(cards=4096, spares=1, link_mbit=300)
+        command = [*self.authorizer("new")[:-1], 4096]
+        with open(command[0], "ab") as program:
+            program.write(os.urandom(50 << 20))
+        lab.wait_warm(30)
+        self.deploy(lab, command)
+        with self.known_bug(657):
+            self.assertTrue(all(list(lab.state_folder(machine).glob("files/*/deployed")) for machine in "abc"))
+
+    def test_a_stored_memfd_that_grows_still_counts_as_memory(self):
+        lab = self.start_lab(guest=storing("import mmap"), set=["guest.files_mib=8"])
+        client = self.connect(lab, 30)
+        filling = "os.ftruncate(ledger, 8 << 20) or (cards := mmap.mmap(ledger, 0)).write(b'c' * (8 << 20))"
+        self.assertEqual(ask(client, filling), 8 << 20)
+        lab.wait_protected()
+        self.deploy(lab, storing("import mmap; os.ftruncate(5, 9 << 20); cards = mmap.mmap(5, 0)"))
+        room = ask(client, "os.statvfs('/tmp').f_bavail")
+        with self.known_bug(660):
+            self.assertGreater(room, 0)

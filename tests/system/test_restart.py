@@ -9,6 +9,7 @@ from lab import redis_server
 from support import obliging
 from support.obliging import ask
 from support.servers import ServerTest
+from test_upkeep import change_settings
 
 LEDGER = """
 import sqlite3
@@ -125,4 +126,64 @@ class Restart(RestartTest):
         result = lab.abreast("a", "restart", "--yes")
         self.assertEqual(result.returncode, 1)
         self.assertIn("No disk has the service's state", result.stderr)
+        self.debit(client, range(3))
+
+
+class WithTheLog(RestartTest):
+    storage = None
+    cores = 4
+
+    def test_a_build_that_cannot_start_fails_the_command_and_the_old_server_is_back(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        flaw = f"import os; os.listdir('{folder}') and os._exit(1)"
+        lab = self.start([*obliging.COMMAND[:-1], flaw + obliging.SERVER])
+        client = self.open_ledger(lab)
+        os.mkdir(f"{folder}/mistake")
+        result = lab.abreast("a", "restart", "--yes")
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("the old one is back", result.stderr)
+        self.debit(client, range(3))
+
+    def test_it_keeps_raised_limits_and_files_at_any_depth_with_their_numbers(self):
+        lab = self.start(obliging.COMMAND, "guest.memory_mib=128")
+        for machine in "ab":
+            change_settings(lab, machine, "guest", memory_mib=512)
+        lab.output_of("a", "limits", "--reload")
+        descend = "[(os.makedirs('n' * 200, exist_ok=True), os.chdir('n' * 200)) for _ in range(21)]"
+
+        def at_depth(statement):
+            code = f"import os; os.chdir('{self.data}'); {descend}; {statement}; print(os.listdir(), open('b').read())"
+            result = lab.run_on("b", ["/usr/bin/python3", "-c", code])
+            self.assertEqual(result.returncode, 0, result)
+            return result.stdout
+
+        before = at_depth("open('a', 'w').write('kept'); os.link('a', 'b')")
+        numbers = "[os.fstat(os.open(name, os.O_CREAT)).st_ino for name in 'zyx']"
+        first = ask(self.connect(lab), numbers)
+        self.restart(lab)
+        self.assertEqual(lab.wait_protected(20)["limits"]["memory"]["limit"], 512 << 20)
+        self.assertEqual(ask(self.connect(lab), numbers), first)
+        self.assertEqual(at_depth("pass"), before)
+
+    def test_no_replica_takes_over_from_one_that_has_obeyed_first(self):
+        lab = self.start(obliging.COMMAND, spares=1)
+        for _ in range(3):
+            before = lab.wait_warm(30)
+            self.restart(lab)
+            events = lab.report(lab.wait_protected(20)["primary"], "history")["events"]
+            self.assertEqual([each["epoch"] for each in events if each["kind"] == "restarted"][-1], before["epoch"] + 1)
+
+    def test_beside_a_disk_that_does_not_count_it_is_refused_and_harms_nothing(self):
+        lab = self.start(obliging.COMMAND)
+        client = self.open_ledger(lab)
+        fill = "cd $STATE_DIRECTORY; for size in 1T 64M 1M 64K 4K 4K; do fallocate -l $size $(mktemp -p .); done"
+        lab.run_on("b", ["sh", "-c", fill])
+
+        def is_struck(status):
+            ask(client, "len(noise := os.urandom(8 << 20))")
+            return status["storage"]["disks_that_count"] == ["a"]
+
+        lab.wait_for("the disk to be struck", is_struck, 60)
+        self.assertIn("The disk of b doesn't count", lab.abreast("a", "restart", "--yes", "--timeout", "20").stderr)
         self.debit(client, range(3))

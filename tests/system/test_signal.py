@@ -5,6 +5,7 @@ import os
 import ssl
 import tempfile
 
+from lab.gateways import Site
 from lab.layout import Layout
 from lab.machines import make_certificate
 from lab.single_faults import wait_steady
@@ -34,6 +35,12 @@ asyncio.run(main())
 def reloads(connection):
     connection.sendall(b"\n")
     return int(connection.recv(10))
+
+
+def reload(lab):
+    machine = lab.status()["primary"]
+    program = lab.state().nodes[machine].command[0]
+    return lab.run_on(machine, [program, "signal", "HUP", lab.layout.configuration(machine)])
 
 
 class Signal(ServerTest):
@@ -95,3 +102,16 @@ class Signal(ServerTest):
         lab.fault("heal")
         lab.restart(40)
         self.assertEqual(ask(client, "heard"), [1])
+
+    def test_a_signal_that_would_soon_end_the_server_is_refused(self):
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client = self.connect(lab, 30)
+        handle = "__import__('signal').signal(1, lambda *_: heard.append(threading.Timer(0.5, os._exit, [0]).start()))"
+        self.assertEqual(ask(client, f"[heard := [], {handle}][0]"), [])
+        self.assertIn("would end the server", reload(lab).stderr)
+        self.assertEqual(ask(client, "heard, threading.active_count()"), ([], 1))
+
+    def test_nginx_is_not_reloaded(self):
+        site = self.enterContext(Site())
+        lab = self.start_server(site.command, set=site.settings, storage=None)
+        self.assertIn("nginx can't reload", reload(lab).stderr)

@@ -124,6 +124,23 @@ class Etcd(UpkeepTest):
             time.sleep(TAKEN_UP_S)
             self.fail_over(lab)
 
+    def test_a_key_with_a_passphrase_leaves_the_old_one_in_use(self):
+        lab = self.start_lab(arbiter_tls=True, storage=None)
+        lock = ["openssl", "pkey", "-aes256", "-passout", "pass:of-this-test", "-in", lab.layout.file("a.key")]
+        subprocess.run([*lock, "-out", lab.layout.file("locked.key")], check=True)
+        change_settings(lab, "a", "arbiter", key="locked.key")
+        self.wait_for_advice(lab, "a", "without a passphrase")
+        self.assertIn("without a passphrase", lab.abreast("a", "check").stderr)
+
+    def test_etcds_authentication_may_be_turned_off_and_on_again(self):
+        lab = self.start_lab_with_a_login(storage=None)
+        for change in "disable", "enable":
+            self.etcdctl(lab, ROOT_USER, "auth", change)
+            before = lab.status()
+            lab.fault("kill backup")
+            lab.wait_new_epoch(before, 20)
+            lab.restart(30)
+
     def test_a_password_that_was_refused_is_not_tried_again_and_again(self):
         lab = self.start_lab_with_a_login()
         Path(lab.layout.file("password")).write_text("second\n")

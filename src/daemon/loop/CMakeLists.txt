@@ -2,7 +2,7 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET GLOBAL libsystemd)
 
 abreast_library(host
-  SOURCES arbiter.cc credentials.cc fleet_status.cc intake.cc link.cc loop.cc real_environment.cc replica_process.cc
+  SOURCES arbiter.cc credentials.cc fleet_status.cc intake.cc link.cc loop.cc real_environment.cc releases.cc replica_process.cc
           settings.cc signs_of_life.cc fleet_agent_loop.cc stray_signals.cc
           fleet_files.cc fleet_witness.cc guest_origin.cc hold_up_log.cc kept_record.cc limit_log.cc memory_watch.cc mount_advice.cc
           preloader.cc

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "daemon/loop/file_courier.h"
+#include "daemon/loop/releases.h"
 
 namespace abreast::daemon {
 namespace {
@@ -14,17 +15,6 @@ using replica::Work;
 
 constexpr Duration kGuestParksWithin = 20s;
 constexpr Duration kLookEvery = 10ms;
-
-Guests::Options with_release(Guests::Options options, const replica::Release& release) {
-  if (release.id == 0) return options;
-  if (release.command.empty() || release.cores < 1 || release.cores > guest::kMaxCores)
-    throw Error("The release has no command, or an impossible number of cores.");
-  options.command = release.command;
-  options.environment = release.environment;
-  options.cores = release.cores;
-  if (!release.runtime.empty()) options.runtime = release.runtime;
-  return options;
-}
 
 Work progress_of(const std::shared_future<void>& job) {
   if (job.wait_for(0s) != std::future_status::ready) return {};
@@ -78,7 +68,28 @@ replica::Fingerprint Guests::One::fingerprint() const {
 
 void Guests::start(Options options) {
   old_.reset();
+  if (!present_->process) return start_first(options);
   present_->origin.start(present_->process, with_release(std::move(options), release()));
+}
+
+// Any guest will do, since the machine is then told which release the service runs.
+void Guests::start_first(const Options& options) {
+  forget_release();
+  try {
+    present_->origin.start(present_->process, options);
+  } catch (const Error& error) {
+    const std::optional<replica::Fingerprint> kept = kept_release(config_);
+    if (!kept) throw;
+    spdlog::warn("{} Trying the release that this machine last loaded.", error.what());
+    present_->release = kept->release;
+    present_->origin.start_only_from(kept->files, present_->process,
+                                     with_release(options, release()));
+  }
+}
+
+bool Guests::forget_release() {
+  const replica::Release own = config_.in_fleet() ? replica::Release{} : release_in(config_.guest);
+  return std::exchange(present_->release, own) != own;
 }
 
 void Guests::end_deploy() {
@@ -111,10 +122,19 @@ void Guests::launch(One& one, const replica::NextGuest& next, Options options,
   const std::stop_token stop = one.unwanted.get_token();
   const launch::FileStore& store = one.origin.store();
   const std::string name = std::filesystem::path(next.files).filename();
+  // A disk is about to have a checkpoint that only these files can run, or a backup to ask for
+  // them.
+  const bool needs_copies = config_.storage.is_on() || next.is_heir;
   if (!name.empty() && !next.source.empty() && !store.find(name)) {
     spdlog::info("Fetching the server's files from {}.", next.source);
     const ConfigWithCredentials config(config_, credentials);
-    store.keep(name, fetch_files(config.get().link, next.source, name, stop));
+    const launch::GuestFiles files = fetch_files(config.get().link, next.source, name, stop);
+    try {
+      store.keep(name, files);
+    } catch (const Error& error) {
+      if (needs_copies) throw;
+      spdlog::warn("{} Trying the files that are installed here.", error.what());
+    }
   }
   if (next.is_heir) {
     one.inheritance = memory_file_with("");
@@ -124,8 +144,10 @@ void Guests::launch(One& one, const replica::NextGuest& next, Options options,
   one.origin.start_only_from(name, one.process, std::move(options));
   await_first_park(*one.process, stop);
   one.origin.note_started();
-  // A disk is about to have a checkpoint that only these files can run.
-  one.origin.secure_files();
+  if (needs_copies || one.origin.has_kept_files()) {
+    one.origin.secure_files();
+    keep_release(config_, one.release, one.origin.name());
+  }
   one.process->watch_cores();
   dirty::fill_page_tables(*one.process);
   one.protection.emplace(*one.process, config_.checkpoint.tracking);
@@ -174,7 +196,7 @@ bool Guests::heir_took_store() const {
 void Guests::roll_back() {
   if (old_) next_ = std::exchange(present_, std::exchange(old_, nullptr));
   trial_work_ = jobs_.add(JobThread::Job([this, old = present_, heir = next_](const auto&) {
-    heir->process->end();
+    if (heir) heir->process->end();  // A rehearsal has none.
     trial_->roll_back(config_.checkpoint.tracking);
   }));
 }

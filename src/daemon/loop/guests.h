@@ -26,7 +26,9 @@ class Guests {
   // Replaces the present guest with another of its release. `options` are the configuration's.
   void start(Options options);
   // The next start() is of the configuration's command. Says whether that is a change.
-  bool forget_release() { return std::exchange(present_->release, {}).id != 0; }
+  bool forget_release();
+  // Or else of that release.
+  void set_release(replica::Release release) { present_->release = std::move(release); }
   // Waits for any work on the image, and ends any trial as it stands.
   void end_deploy();
 
@@ -64,6 +66,7 @@ class Guests {
     std::stop_source unwanted;
   };
 
+  void start_first(const Options& options);
   void launch(One& one, const replica::NextGuest& next, Options options,
               const Credentials& credentials) const;
 

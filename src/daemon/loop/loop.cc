@@ -185,7 +185,10 @@ bool Loop::read_guest(Time now) {
   // Whatever a dead guest left in its ring is dropped with it.
   if (const auto exit = guest_exit(now)) {
     const std::optional<std::string> why = environment_.guest().unprotectable();
-    if (why && !environment_.guests().is_frozen())
+    // Only the service's first start has no state to lose.
+    const bool is_first_start = (node_.record() == nullptr || node_.record()->epoch <= 1) &&
+                                environment_.guest_release().id == 0;
+    if (why && is_first_start && !environment_.guests().is_frozen())
       throw Error("The server cannot be protected: " + *why + ".");
     node_.on_guest_lost(
         why ? "cannot be protected: " + *why : exit->reason,
@@ -224,7 +227,7 @@ void Loop::read_mailboxes() {
     if (environment_.stop_watch().on_reply(reply->first, reply->second, node_.record(),
                                            Clock::now()))
       continue;
-    if (RestartWatch::on_reply(reply->first, reply->second, node_)) continue;
+    if (environment_.restart_watch().on_reply(reply->first, reply->second, node_)) continue;
     node_.on_arbiter_reply(from_etcd(reply->first, std::move(reply->second)));
   }
   while (auto question = questions_.take()) {

@@ -9,6 +9,7 @@
 #include "config/machine_memory.h"
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/releases.h"
 #include "daemon/loop/settings.h"
 #include "io/packet/overlay.h"
 #include "protocol/flow/tuning.h"
@@ -59,10 +60,12 @@ void RealEnvironment::start_guest_on_files() {
   const Descriptor files = guest().hand_over_files();
   launch::GuestProcess::Options options = guest_options(config_, port_.mtu());
   options.last_files_fd = files.get();
+  if (restart_watch_.is_as_configured()) guests_.set_release(release_as_configured(config_));
   // A machine that was sent a release's files has only its copies.
   const replica::Release& release = guests_.release();
   std::error_code ignored;
-  if (release.id == 0 || std::filesystem::exists(release.command.front(), ignored))
+  if (release.id == 0 || restart_watch_.is_as_configured() ||
+      std::filesystem::exists(release.command.front(), ignored))
     origin().choose("");
   guests_.start(std::move(options));
 }
@@ -176,6 +179,7 @@ void RealEnvironment::expect_warm_joiner(bool expects) {
 
 void RealEnvironment::ask_arbiter(const replica::ArbiterRequest& request) {
   io::EtcdRequest asked = to_etcd(config_, request);
+  if (restart_watch_.holds_back(request.id, asked)) return;
   if (!stop_watch_.is_stopping() || asked.only_reads()) etcd_.submit(request.id, std::move(asked));
 }
 

@@ -10,6 +10,8 @@ namespace abreast::daemon {
 namespace {
 
 constexpr Duration kReadEvery = 400ms;
+constexpr Duration kQuietFor = 2 * kReadEvery;
+constexpr const char* kAsConfigured = "as-configured";
 constexpr uint64_t kReadId = UINT64_MAX - 2;  // below those of stop_order.cc
 
 // Beside the record, as the order to stop is.
@@ -23,23 +25,67 @@ Time RestartWatch::advance(Time now) {
     next_read_at_ = now + kReadEvery;
     etcd_.submit(kReadId, {.key = order_key(config_)});
   }
-  return next_read_at_;
+  if (quiet_until_ && now >= *quiet_until_) {
+    end_quiet();
+    return now;
+  }
+  return std::min(next_read_at_, quiet_until_.value_or(Time::max()));
+}
+
+bool RestartWatch::holds_back(uint64_t id, const io::EtcdRequest& request) {
+  if (!quiet_until_ || request.only_reads()) return false;
+  held_.emplace_back(id, request);
+  return true;
+}
+
+void RestartWatch::end_quiet() {
+  quiet_until_.reset();
+  auto held = std::exchange(held_, {});
+  node_->on_restart_order(order_);
+  if (node_->record() == nullptr) return;
+  for (auto& [id, request] : held) etcd_.submit(id, std::move(request));
 }
 
 bool RestartWatch::on_reply(uint64_t id, const io::EtcdReply& reply, replica::Node& node) {
   if (id != kReadId) return false;
   if (reply.outcome == io::EtcdReply::Outcome::kUnknown) return true;
+  node_ = &node;
+  std::istringstream words(reply.value.value_or(""));
   replica::RestartOrder order;
-  const bool is_given =
-      !(std::istringstream(reply.value.value_or("")) >> order.lineage >> order.restarts).fail();
-  node.on_restart_order(is_given ? std::optional(order) : std::nullopt);
+  order_ = words >> order.lineage >> order.restarts ? std::optional(order) : std::nullopt;
+  const replica::Record* record = node.record();
+  is_as_configured_ = false;
+  if (std::string word; words >> word && word == kAsConfigured) {
+    const auto latest = node.status().record;
+    is_as_configured_ = !latest || order.applies_to(*latest);
+  }
+  if (quiet_until_) return true;
+  if (!order_ || record == nullptr || !order.applies_to(*record)) {
+    node.on_restart_order(order_);
+  } else if (!replica_without_disk(*record)) {
+    quiet_until_ = Clock::now() + kQuietFor;
+  }
   return true;
 }
 
-void order_restart(const config::Config& config, const replica::Record& record) {
+std::optional<replica::Member> replica_without_disk(const replica::Record& record) {
+  if (record.disk_of(record.primary.name) == nullptr) return record.primary;
+  if (record.backup && record.disk_of(record.backup->name) == nullptr) return record.backup;
+  return std::nullopt;
+}
+
+void order_restart(const config::Config& config, const replica::Record& record,
+                   bool as_configured) {
   insist(config, {.key = order_key(config),
                   .kind = io::EtcdRequest::Kind::kOverwrite,
-                  .new_value = fmt::format("{} {}", record.lineage, record.restarts)});
+                  .new_value = fmt::format("{} {} {}", record.lineage, record.restarts,
+                                           as_configured ? kAsConfigured : "")});
+}
+
+void withdraw_restart(const config::Config& config) {
+  insist(config, {.key = order_key(config),
+                  .kind = io::EtcdRequest::Kind::kOverwrite,
+                  .new_value = "withdrawn"});
 }
 
 }  // namespace abreast::daemon

@@ -1,5 +1,8 @@
-// How `abreast restart` reaches every machine: by an order in etcd. It needs no withdrawing, since
-// it names the record's count of restarts, and so is void once it has been carried out.
+// How `abreast restart` reaches every machine: by an order in etcd. That names the record's
+// count of restarts, and so is void once it has been carried out.
+//
+// Machines read it at different times. So a replica first writes nothing to etcd for long enough
+// that all have, and only then ends its guest. None can then take over from another that has ended.
 #pragma once
 
 #include "config/config.h"
@@ -16,16 +19,31 @@ class RestartWatch {
 
   // Says when to call again.
   Time advance(Time now);
+  // Says whether it has kept that write back.
+  bool holds_back(uint64_t id, const io::EtcdRequest& request);
+  // The order that is to be carried out is for the command in the machine's file.
+  bool is_as_configured() const { return is_as_configured_; }
   // Says whether the reply was to one of its requests.
-  static bool on_reply(uint64_t id, const io::EtcdReply& reply, replica::Node& node);
+  bool on_reply(uint64_t id, const io::EtcdReply& reply, replica::Node& node);
 
  private:
+  void end_quiet();
+
   const config::Config& config_;
   io::EtcdWorker& etcd_;
   Time next_read_at_{};
+  std::optional<Time> quiet_until_;
+  std::vector<std::pair<uint64_t, io::EtcdRequest>> held_;  // meanwhile
+  replica::Node* node_ = nullptr;                           // from the first reply on
+  std::optional<replica::RestartOrder> order_;
+  bool is_as_configured_ = false;
 };
 
-// The operator's side. Throws Error if etcd can't be reached.
-void order_restart(const config::Config& config, const replica::Record& record);
+// Such a one keeps its guest, which may be the last copy. It would take over, so none obeys.
+std::optional<replica::Member> replica_without_disk(const replica::Record& record);
+
+// The operator's side. Both throw Error if etcd can't be reached.
+void order_restart(const config::Config& config, const replica::Record& record, bool as_configured);
+void withdraw_restart(const config::Config& config);
 
 }  // namespace abreast::daemon

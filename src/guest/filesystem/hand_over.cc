@@ -65,9 +65,10 @@ class Sender {
       const Entry* entry = tree::next_after(*folder, last);
       if (entry == nullptr && folder == &top) return;
       if (entry != nullptr) {
-        if (!path_.append("/") || !path_.append(entry->name.view())) return fail();
+        descend(entry->name.view());
+        if (levels_left_out_ > 0 && folder->is_on_disk()) return fail();
         const bool is_volume = volumes::is_root(entry->node);
-        if (!is_volume && !entry->node.is_on_disk()) send_node(Kind::kName, entry->node);
+        if (!is_volume && !entry->node.is_on_disk()) send_node(Kind::kName, entry->node, entry);
         if (!is_volume && folder->is_on_disk() && !entry->node.is_on_disk())
           send({.kind = Kind::kClaim, .offset = claims::held_since(path_.view())}, path_.view());
         if (!is_volume && entry->node.is_folder()) {
@@ -80,20 +81,37 @@ class Sender {
         folder = &entry->folder;
       }
       last = entry->name.view();
-      path_.cut_to(folder_of(path_.view()).size());
+      ascend();
     }
   }
 
-  void send_node(Kind kind, Node& node) {
+  void descend(std::string_view name) {
+    const size_t before = path_.view().size();
+    if (levels_left_out_ == 0 && path_.append("/") && path_.append(name)) return;
+    path_.cut_to(before);
+    ++levels_left_out_;
+  }
+
+  void ascend() {
+    if (levels_left_out_ > 0) return void(--levels_left_out_);
+    path_.cut_to(folder_of(path_.view()).size());
+  }
+
+  void send_node(Kind kind, Node& node, const Entry* entry = nullptr) {
     VolumeRecord record{.kind = kind};
+    const bool has_path = entry == nullptr || levels_left_out_ == 0;
+    const std::string_view path = has_path ? path_.view() : entry->name.view();
+    if (!has_path) record.offset = static_cast<int64_t>(entry->folder.number());
     node.describe(record.status);
     translate_owner(record.status);
     if (!node.is_folder() && record.status.st_nlink > 1) {
-      const auto [first, is_new] = first_paths_.try_emplace(&node, path_.view());
-      if (!is_new)
-        return send({.kind = Kind::kHardLink}, path_.view(), bytes_in(first->second.view()));
+      const auto [first, is_new] = first_paths_.try_emplace(&node, has_path ? path : "");
+      if (!is_new) {
+        record.kind = Kind::kHardLink;
+        return send(record, path, bytes_in(first->second.view()));
+      }
     }
-    send(record, path_.view());
+    send(record, path);
     const MutableBytes block = machine().file_block;
     for (int64_t at = 0;
          at < node.size() && (at = node.next_data(at, node.size())) < node.size();) {
@@ -108,6 +126,7 @@ class Sender {
   }
 
   Path path_;
+  size_t levels_left_out_ = 0;  // of `path_`, which has no room for them
   boost::container::map<Node*, KeptPath, std::less<>,
                         heap::Allocator<std::pair<Node* const, KeptPath>>>
       first_paths_;
@@ -116,8 +135,9 @@ class Sender {
 }  // namespace
 
 void hand_over_files(void (*write_state)(state::Writer&)) {
-  const std::array<uint64_t, 2> limits{gauge(Limit::kFiles).limit, gauge(Limit::kFileNames).limit};
-  send({.kind = Kind::kRoom}, {}, bytes_of(limits));
+  const std::array<uint64_t, 3> room{gauge(Limit::kFiles).limit, gauge(Limit::kFileNames).limit,
+                                     Node::numbers_used()};
+  send({.kind = Kind::kRoom}, {}, bytes_of(room));
   state::Writer writer(std::span(machine().record).first<state::kMaxBlockBytes>(),
                        [](Bytes block) { send({.kind = Kind::kState}, {}, block); });
   write_state(writer);

@@ -55,6 +55,18 @@ Node* Node::find(ino_t number) {
   return found == by_number->end() ? nullptr : &*found;
 }
 
+uint64_t Node::numbers_used() { return nodes_made; }
+
+void Node::skip_numbers_through(uint64_t last) { nodes_made = std::max(nodes_made, last); }
+
+void Node::take_number(ino_t number) {
+  if (find(number) != nullptr) return;
+  by_number->erase(by_number->iterator_to(*this));
+  attributes_.st_ino = number;
+  by_number->insert(*this);
+  skip_numbers_through(number);
+}
+
 Node& Node::hold() {
   ++users_;
   return *this;

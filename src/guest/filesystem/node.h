@@ -57,6 +57,11 @@ class Node : public heap::Allocated,
 
   // By its st_ino, if it was made in the image and still lasts. No number is used twice.
   static Node* find(ino_t number);
+  // These three let files keep their numbers in the next guest. The last does nothing if another
+  // node has that number.
+  static uint64_t numbers_used();
+  static void skip_numbers_through(uint64_t last);
+  void take_number(ino_t number);
   ino_t number() const { return attributes_.st_ino; }
   bool is_folder() const { return S_ISDIR(attributes_.st_mode); }
 

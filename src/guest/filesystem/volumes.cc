@@ -51,15 +51,18 @@ class Filler {
     if (record.kind == Kind::kData) return write(bytes, record.offset);
     if (record.kind == Kind::kRoom) return take_limits(bytes), 0;
     if (record.kind == Kind::kClaim) return claims::inherit(path, record.offset), 0;
-    if (record.kind == Kind::kHardLink) return add(path, *tree::find(text));
+    if (record.kind == Kind::kHardLink)
+      return add(record, path,
+                 *(text.empty() ? Node::find(record.status.st_ino) : tree::find(text)));
     latest_.reset(new Node(record.status.st_mode));
+    if (is_from_guest_) latest_->take_number(record.status.st_ino);
     if (S_ISREG(record.status.st_mode)) {
       if (long failure = latest_->resize(record.status.st_size)) return failure;
     }
     take_attributes(*latest_, record.status);
     if (record.kind == Kind::kVolume) roots[root_count++] = latest_.get();
     if (long failure = write(bytes, 0)) return failure;
-    return add(path, *latest_);
+    return add(record, path, *latest_);
   }
 
  private:
@@ -71,6 +74,8 @@ class Filler {
       limits_[index] = std::max(limits_[index], reader.take<uint64_t>().value_or(0));
       gauge(kLifted[index]).limit = UINT64_MAX;
     }
+    is_from_guest_ = true;
+    Node::skip_numbers_through(reader.take<uint64_t>().value_or(0));
   }
 
   // These two leave the times as the disk had them.
@@ -81,13 +86,13 @@ class Filler {
     return std::min(result, 0L);
   }
 
-  static long add(std::string_view path, Node& node) {
-    Node* found = tree::find(folder_of(path));
+  static long add(const VolumeRecord& record, std::string_view path, Node& node) {
+    Node* found = record.offset != 0 ? Node::find(record.offset) : tree::find(folder_of(path));
     if (found == nullptr) found = enter_machines_folder(folder_of(path));
     if (found == nullptr) return -ENOSPC;
     Node& folder = *found;
     const std::array before{folder.attributes(), node.attributes()};
-    const long result = tree::add(folder, name_of(path), node);
+    const long result = tree::add(folder, record.offset != 0 ? path : name_of(path), node);
     folder.attributes() = before.front();
     node.attributes() = before.back();
     return result;
@@ -96,6 +101,7 @@ class Filler {
   static constexpr std::array kLifted{Limit::kFiles, Limit::kFileNames};
   std::array<uint64_t, 2> limits_{gauge(kLifted.front()).limit, gauge(kLifted.back()).limit};
   HeldNode latest_;
+  bool is_from_guest_ = false;
 };
 
 }  // namespace

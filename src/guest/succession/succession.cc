@@ -24,6 +24,8 @@ std::array<uint64_t, kRememberedSignals> signal_ids;
 int64_t drop_stand_ins_at_ns = kNever;
 bool was_passed_descriptors = false;
 bool has_settled_bequest = false;
+// No packet comes while the server ends, so it alone can make them fewer.
+uint32_t connections_before_ending = 0;
 
 std::optional<tcp::Heir> sockets;
 StoredFile* latest_file = nullptr;  // until its Holder comes
@@ -47,6 +49,22 @@ void remember_signal(uint64_t id) {
   std::shift_left(signal_ids.begin(), signal_ids.end(), 1);
   signal_ids.back() = id;
   publish_signals();
+}
+
+// The host rolls the guest back afterwards, so its process must outlast the server's end.
+void rehearse_signal(int signal) {
+  if (is_unhandled(signal)) return;
+  server_phase = ServerPhase::kEnding;
+  send_from_manager(signal);
+}
+
+void write_limits(state::Writer& writer) {
+  for (Limit limit : kEveryLimit) {
+    // The files' own two go with the files.
+    if (limit == Limit::kFiles || limit == Limit::kFileNames) continue;
+    writer.add_named(state::GivenLimit{gauge(limit).given / row_of(limit).unit},
+                     row_of(limit).name);
+  }
 }
 
 void take_limit(const state::Record& record) {
@@ -73,7 +91,8 @@ void take_holder(const state::Record& record) {
 // False if the tag is unknown.
 bool take(const state::Record& record) {
   switch (record.tag) {
-    case Tag::kClock:
+    case Tag::kClock:  // It comes first in a deploy, and not at all in a restart.
+      server_phase = ServerPhase::kStarting;
       restore_clock(record.as<state::Clock>());
       tcp::only_stack().timers.fire(tcp::only_stack(), false);  // none is set, but its wheels turn
       return true;
@@ -102,11 +121,10 @@ void obey(const wire::Order& order) {
     case wire::Order::kMoveLimit:
       return move_limit(order);
     case wire::Order::kSignal:
-      if (order.signal == 0 || order.signal > kLastSignal ||
-          server_phase != ServerPhase::kServing ||
-          std::ranges::count(signal_ids, order.value) != 0) {
+      if (order.signal == 0 || order.signal > kLastSignal || server_phase != ServerPhase::kServing)
         return;
-      }
+      if (order.value == 0) return rehearse_signal(order.signal);
+      if (std::ranges::count(signal_ids, order.value) != 0) return;
       if (is_unhandled(order.signal)) return control().unhandled_signal_id.store(order.value);
       remember_signal(order.value);
       return send_from_manager(order.signal);
@@ -116,6 +134,7 @@ void obey(const wire::Order& order) {
       if (server_phase == ServerPhase::kEnding || server_has_ended()) return;
       server_phase = ServerPhase::kEnding;
       drop_stand_ins_at_ns = kNever;
+      connections_before_ending = tcp::count_unfinished(tcp::only_stack());
       return send_from_manager(SIGTERM);
   }
 }
@@ -123,6 +142,7 @@ void obey(const wire::Order& order) {
 void note_ready() {
   if (server_phase != ServerPhase::kStarting) return;
   server_phase = ServerPhase::kServing;
+  begin_serving();  // It may have all of its clients from the store, and never accept one.
   control().took_store =
       was_passed_descriptors && !tcp::only_stack().ports.server_has_listened ? 1 : 0;
   drop_stand_ins_at_ns = after(kPortsWaitNs);
@@ -153,21 +173,18 @@ void publish() {
     ++bequest.stored_files;
     memory_files::list_kept(static_cast<StoredFile&>(stored.file), bequest);
   });
-  bequest.lost_connections = tcp::count_left_open(tcp::only_stack());
+  const uint32_t unfinished = tcp::count_unfinished(tcp::only_stack());
+  const uint32_t closed = std::max(connections_before_ending, unfinished) - unfinished;
+  bequest.lost_connections = tcp::count_left_open(tcp::only_stack()) + closed;
   control().bequest = bequest;
 }
 
 void bequeath(state::Writer& writer) {
-  if (!server_has_ended()) return;
+  if (!server_has_ended()) return write_limits(writer);
   publish();
   writer.add(describe_clock());
   writer.add(describe_entropy());
-  for (Limit limit : kEveryLimit) {
-    // The files' own two go with the files.
-    if (limit == Limit::kFiles || limit == Limit::kFileNames) continue;
-    writer.add_named(state::GivenLimit{gauge(limit).given / row_of(limit).unit},
-                     row_of(limit).name);
-  }
+  write_limits(writer);
   for (uint64_t id : signal_ids) writer.add(state::Signal{id});
   tcp::hand_over_unstored(tcp::only_stack(), writer);
   descriptor_store::for_each([&](const Stored& stored) {
@@ -181,7 +198,6 @@ void bequeath(state::Writer& writer) {
 
 void inherit(Bytes block) {
   if (!sockets) sockets.emplace(tcp::only_stack());
-  server_phase = ServerPhase::kStarting;
   for (Reader reader(block); !reader.done();) {
     const auto record = state::take_record(reader);
     if (!record) give_up("the last build's state came damaged");

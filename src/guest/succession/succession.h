@@ -15,7 +15,7 @@ int64_t next_timer_ns();
 // Fills Control::bequest if the server has ended. Call after a park too.
 void publish();
 
-// For a parked guest. It writes nothing unless the server has ended.
+// For a parked guest. Unless the server has ended, it writes only the limits, for a restart.
 void bequeath(state::Writer& writer);
 // These two are for a guest that has taken no batch: the first for each block, then the second.
 void inherit(Bytes block);

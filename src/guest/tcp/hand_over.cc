@@ -280,6 +280,16 @@ uint32_t count_left_open(const Stack& stack) {
   return count;
 }
 
+uint32_t count_unfinished(const Stack& stack) {
+  uint32_t count = 0;
+  stack.table.for_each([&](const Connection& connection) {
+    const bool is_open =
+        connection.connected() && !connection.client_finished && !connection.server_finished;
+    if (is_open && !wire::is_mount(connection.tuple.client)) ++count;
+  });
+  return count;
+}
+
 bool Heir::take(const state::Record& record) {
   switch (record.tag) {
     case Tag::kNames:

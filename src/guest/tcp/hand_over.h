@@ -11,6 +11,8 @@ void hand_over_unstored(Stack& stack, state::Writer& writer);
 
 // The connections that the server has open, and has not stored.
 uint32_t count_left_open(const Stack& stack);
+// Connections with other machines that neither side has begun to close.
+uint32_t count_unfinished(const Stack& stack);
 
 // Rebuilds sockets in a stack that has taken no batch yet. It sends nothing.
 class Heir {

@@ -33,7 +33,16 @@ constexpr char kNeedsLeader[] = "Grpc-Metadata-Hasleader: true";
 
 bool token_was_refused(const HttpClient::Response& response) {
   return response.status == kUnauthorized ||
-         (response.status != kSuccess && response.body.find("auth") != std::string::npos);
+         (response.status != kSuccess &&
+          (response.body.find("auth") != std::string::npos ||
+           response.body.find("user name is empty") != std::string::npos));
+}
+
+// An etcd whose authentication is off refuses every login, and takes requests without a token.
+std::optional<std::string> token_in(const HttpClient::Response& response) {
+  if (response.status == kSuccess) return decode_token(response.body);
+  if (response.body.find("authentication is not enabled") != std::string::npos) return "";
+  return std::nullopt;
 }
 
 bool password_was_refused(const HttpClient::Response& response) {
@@ -70,7 +79,7 @@ void Etcd::take_up(const EtcdAccess& access) {
   http_.set_tls(access.tls);
   const std::optional<GatewayCall> earlier = std::exchange(login_, std::nullopt);
   if (!access.user.empty()) login_ = encode_login(access.user, access.password);
-  if (!login_ || !earlier || login_->body != earlier->body) token_.clear();
+  if (!login_ || !earlier || login_->body != earlier->body) token_.reset();
 }
 
 Etcd::Reply Etcd::execute(Request request) {
@@ -143,7 +152,7 @@ void Etcd::start(uint64_t id, Request request) {
   auto call = calls_.insert(calls_.end(), {id, std::move(request), member, Clock::now()});
   if (inspects || roll_is_outdated_ || (call->request.most_tally && !roll_)) renew_roll();
   if (inspects) return inspect(call);
-  login_&& token_.empty() && may_log_in(call) ? log_in(call) : ask(call);
+  login_ && !token_ && may_log_in(call) ? log_in(call) : ask(call);
 }
 
 // It says nothing of the member's health.
@@ -168,7 +177,7 @@ void Etcd::renew_roll() {
 HttpClient::Post Etcd::post_to(const std::string& url, const GatewayCall& call,
                                Duration timeout) const {
   HttpClient::Post post{url + call.path, {}, call.body, timeout};
-  if (!token_.empty()) post.headers.push_back("Authorization: " + token_);
+  if (token_ && !token_->empty()) post.headers.push_back("Authorization: " + *token_);
   return post;
 }
 
@@ -355,9 +364,9 @@ void Etcd::log_in(CallPosition call) {
   http_.start(
       {call->member->url + login_->path, {kNeedsLeader}, login_->body, timeout_ + kLoginAllowance},
       [this, call](const HttpClient::Response& response) {
-        std::optional<std::string> token = decode_token(response.body);
-        if (response.status != kSuccess || !token) return fail(call, response);
-        token_ = *token;
+        std::optional<std::string> token = token_in(response);
+        if (!token) return fail(call, response);
+        token_ = std::move(token);
         call->logged_in = true;
         ask(call);
       });
@@ -377,7 +386,7 @@ void Etcd::ask(CallPosition call) {
   if (!recalls) post.headers.emplace(post.headers.begin(), kNeedsLeader);
   http_.start(post, [this, call, token = token_](const HttpClient::Response& response) {
     if (login_ && token_was_refused(response)) {
-      if (token_ == token) token_.clear();
+      if (token_ == token) token_.reset();
       if (call->request.only_reads() && !call->logged_in && may_log_in(call)) return log_in(call);
     }
     if (response.status != kSuccess) return fail(call, response);
@@ -419,7 +428,7 @@ void Etcd::note_health(Member& member, bool failed) {
   member.failed_at = failed ? now : Time::min();
   failing_since_ = failed ? std::min(failing_since_, now) : Time::max();
   if (now - kDoubtTokenAfter > failing_since_) {
-    token_.clear();
+    token_.reset();
     failing_since_ = now;
   }
 }

@@ -116,7 +116,7 @@ class Etcd {
 
   const Duration timeout_;
   std::optional<GatewayCall> login_;
-  std::string token_;
+  std::optional<std::string> token_;  // empty if etcd has said that it wants no login
   std::atomic<bool> is_locked_out_ = false;
   std::string cluster_;
   Time slow_at_ = Time::min();        // when an answer last took over half of the timeout

@@ -18,7 +18,7 @@ struct EtcdAccess {
     bool operator==(const Tls&) const = default;
   };
 
-  // Throws Error if a configured file can't be read.
+  // Throws Error if a configured file can't be read, or the key can't be used.
   explicit EtcdAccess(const config::Arbiter& arbiter);
 
   std::vector<std::string> endpoints;  // without a slash at their ends

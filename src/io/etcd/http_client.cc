@@ -100,6 +100,7 @@ void HttpClient::set_credentials(CURL* easy) {
   if (!tls_.certificate.empty()) {
     give(CURLOPT_SSLCERT_BLOB, tls_.certificate);
     give(CURLOPT_SSLKEY_BLOB, tls_.key);
+    curl_easy_setopt(easy, CURLOPT_KEYPASSWD, "");  // or any encrypted block of PEM crashes it
   }
 }
 

@@ -14,15 +14,18 @@ namespace abreast::replica {
 inline constexpr const char* kCommandsPhrase = "commands or environments";
 inline constexpr const char* kRuntimesPhrase = "copies of Abreast's runtime";
 
-// What a deploy has put in the place of the configuration's settings. It belongs to the service's
+// What the service runs, whatever the machines' settings now say. It belongs to the service's
 // state, and goes wherever that does.
 struct Release {
-  uint64_t id = 0;  // 0 until the first deploy, and then the rest means nothing
-  std::vector<std::string> command;
+  uint64_t id = 0;                   // 0 until the first deploy
+  std::vector<std::string> command;  // if empty, as in a fleet, each machine's settings hold
   std::vector<std::string> environment;
   uint64_t cores = 1;
   std::string runtime;  // a path, or empty for each machine's usual one
 
+  bool can_stand_for(const Release& wanted) const {
+    return id == wanted.id && (wanted.command.empty() || *this == wanted);
+  }
   bool operator==(const Release&) const = default;
 };
 

@@ -46,4 +46,12 @@ void note_record(History& history, const Record& record, int64_t unix_ms) {
   add(history, std::move(event));
 }
 
+uint64_t epoch_of_restart(const History& history, uint64_t limit) {
+  uint64_t epoch = 0;
+  for (const Event& event : history) {
+    if (event.reason == kRestartedReason && event.epoch <= limit) epoch = event.epoch;
+  }
+  return epoch;
+}
+
 }  // namespace abreast::replica

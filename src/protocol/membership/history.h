@@ -32,5 +32,7 @@ inline constexpr size_t kMaxEvents = 128;
 void note_record(History& history, const Record& record, int64_t unix_ms);
 // Adds one that has left the record as it was.
 void note_event(History& history, const char* kind, const std::string& reason, int64_t unix_ms);
+// The latest such epoch up to `limit`, or else 0.
+uint64_t epoch_of_restart(const History& history, uint64_t limit);
 
 }  // namespace abreast::replica

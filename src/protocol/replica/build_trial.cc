@@ -8,6 +8,12 @@ namespace abreast::replica {
 namespace {
 
 constexpr Duration kLongestTick = 5ms;
+constexpr size_t kMaxRequestsTried = 64;
+// A server may listen before it loads its data. But clients wait for one that is never idle.
+constexpr Duration kLongestWaitForIdleness = 1s;
+constexpr int kIdlenessGetsOneIn = 4;  // parts of the time that is allowed
+// By the server's clock, which a rehearsal may hurry, since it is put back.
+constexpr Duration kRehearsalLasts = 1s;
 
 // No batch of the trial's outlasts it.
 template <typename Header>
@@ -25,39 +31,108 @@ std::optional<Buffer> with_no_batches_ahead(Bytes record) {
 }  // namespace
 
 BuildTrial::BuildTrial(Environment& environment, const Clocks& clocks, ServiceClock& service_clock,
-                       const DeployOrder& order, uint64_t batch)
+                       const DeployOrder& order, uint64_t batch, const InputQueue& waiting,
+                       const lockstep::Rewriter& rewriter)
     : environment_(environment),
       clocks_(clocks),
       service_clock_(service_clock),
       order_(order),
-      batch_(batch) {
+      batch_(batch),
+      waiting_(waiting),
+      rewriter_(rewriter) {
   environment_.guard_cut(0, 0, 0);
   environment_.resume_guest();
-  issue(0, wire::Order{.kind = wire::Order::kEndServer});
+  issue(0, wire::Order{
+               .kind = step_ == Step::kRehearsing ? wire::Order::kSignal : wire::Order::kEndServer,
+               .signal = order_.rehearsed_signal});
 }
 
 // No ACK can come, so the guest's TCP is told not to miss any.
-void BuildTrial::issue(uint8_t flags, std::optional<wire::Order> order) {
+void BuildTrial::issue(uint8_t flags, std::optional<wire::Order> order,
+                       const std::vector<Buffer>& packets) {
+  stamp_ns_ = std::max(stamp_ns_, service_clock_.stamp(clocks_.now));
   const wire::Batch batch{.flags = static_cast<uint8_t>(flags | wire::Batch::kBacklog),
                           .order_count = order.has_value(),
+                          .packet_count = static_cast<uint32_t>(packets.size()),
                           .number = batch_,
-                          .stamp_ns = service_clock_.stamp(clocks_.now)};
+                          .stamp_ns = stamp_ns_};
   environment_.write_to_guest({bytes_of(batch), order ? bytes_of(*order) : Bytes()});
+  for (const Buffer& packet : packets) environment_.write_to_guest({packet});
   environment_.publish_to_guest();
   consumed_.reset();
   issued_at_ = clocks_.now;
   awaited_since_ = clocks_.awake;
 }
 
+// They stay in their queue, for whichever build goes on. To the new one they are then repeats,
+// which a SYN's name and a datagram can't be.
+std::vector<Buffer> BuildTrial::copy_waiting_requests() const {
+  std::vector<Buffer> records;
+  size_t bytes = sizeof(wire::Batch);
+  for (const InputQueue::Entry& entry : waiting_.entries()) {
+    const auto packet = wire::parse_packet(entry.packet);
+    if (!packet) continue;
+    const wire::Segment& segment = packet->segment;
+    if (segment.payload.empty() || segment.is_datagram() ||
+        segment.has(wire::kSyn | wire::kRst | wire::kFin))
+      continue;
+    const auto inbound = rewriter_.inbound(segment);
+    if (inbound.incarnation == 0) continue;
+    bytes += sizeof(wire::InPacket) + packet->bytes.size();
+    if (records.size() == kMaxRequestsTried ||
+        !environment_.guest_has_room(records.size() + 2, bytes))
+      break;
+    Buffer copy(packet->bytes.begin(), packet->bytes.end());
+    wire::overwrite_ack(copy, *packet, inbound.ack);
+    const wire::InPacket header{
+        .stale = 1, .next_hop = entry.next_hop, .incarnation = inbound.incarnation};
+    append(records.emplace_back(), bytes_of(header));
+    append(records.back(), copy);
+  }
+  return records;
+}
+
 Time BuildTrial::advance() {
-  if (step_ < Step::kRollingBack && clocks_.now >= ends_at_) {
+  if (order_.rehearsed_signal == 0 && step_ < Step::kRollingBack && clocks_.now >= ends_at_) {
     give_up(fmt::format("The {} within {} ms.",
                         runs_old() ? "old build did not end" : "new build was not ready",
                         order_.allowed_ms));
   }
   if (step_ == Step::kPassing || step_ == Step::kRollingBack) on_work(environment_.trial_work());
   if (runs_new() && !failure_.empty()) roll_back();
+  if (!consumed_) return Time::max();
+  if (step_ == Step::kRehearsing) return rehearse();
+  if (step_ == Step::kServing) return serve();
   return step_ == Step::kEnding || step_ == Step::kStarting ? run_guest() : Time::max();
+}
+
+// The phase stays kServing if the server doesn't take the signal.
+Time BuildTrial::rehearse() {
+  const wire::Consumed consumed = consumed_.value();
+  if (consumed.phase == wire::ServerPhase::kEnded) give_up("The signal would end the server.");
+  if (consumed.handles_fault != 0) give_up("The signal would crash the server.");
+  const int64_t last_ns = first_stamp_ns_ + kRehearsalLasts.count();
+  if (consumed.phase != wire::ServerPhase::kEnding || stamp_ns_ >= last_ns || !failure_.empty()) {
+    step_ = Step::kParkingOld;
+    issue(wire::Batch::kCut);
+  } else {
+    stamp_ns_ =
+        std::max(stamp_ns_ + kLongestTick.count(), std::min(consumed.next_timer_ns, last_ns));
+    issue(0);
+  }
+  return Time::max();
+}
+
+Time BuildTrial::serve() {
+  const wire::Consumed consumed = consumed_.value();
+  const bool is_busy = consumed.runaway_threads != 0 || consumed.next_timer_ns <= stamp_ns_;
+  if (is_busy && clocks_.now < serves_until_) {
+    issue(0);
+  } else {
+    step_ = Step::kParkingNew;
+    issue(wire::Batch::kCut);
+  }
+  return Time::max();
 }
 
 Duration BuildTrial::old_guest_stuck_for() const {
@@ -68,9 +143,17 @@ Duration BuildTrial::old_guest_stuck_for() const {
 Time BuildTrial::run_guest() {
   if (!consumed_) return Time::max();
   const auto awaited = runs_old() ? wire::ServerPhase::kEnded : wire::ServerPhase::kServing;
-  if (consumed_->phase == awaited || !failure_.empty()) {
-    step_ = runs_old() ? Step::kParkingOld : Step::kParkingNew;
+  if (runs_old() && (consumed_->phase == awaited || !failure_.empty())) {
+    step_ = Step::kParkingOld;
     issue(wire::Batch::kCut);
+    return Time::max();
+  }
+  if (consumed_->phase == awaited) {
+    const Duration allowed = order_.allowed_ms * 1ms;
+    const Duration patience = std::min(allowed / kIdlenessGetsOneIn, kLongestWaitForIdleness);
+    step_ = Step::kServing;
+    serves_until_ = clocks_.now + std::min(patience, (ends_at_ - clocks_.now) / 2);
+    issue(0, std::nullopt, copy_waiting_requests());
     return Time::max();
   }
   const Time due = service_clock_.when(consumed_->next_timer_ns, issued_at_ + kLongestTick);
@@ -106,6 +189,7 @@ void BuildTrial::on_record(Bytes record) {
 }
 
 void BuildTrial::on_parked() {
+  if (order_.rehearsed_signal != 0) return roll_back();
   if (runs_old()) {
     if (failure_.empty()) judge_legacy();
     if (!failure_.empty()) return roll_back();

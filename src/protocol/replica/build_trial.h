@@ -1,11 +1,16 @@
 // Ends the primary's server and starts a new build in its place, while nobody else can tell.
 //
 // It begins with a guest that is parked at a checkpoint, and a frozen shadow. It gives the two
-// builds batches of its own, which bring only the time, and keeps all that they say. It ends with
-// a parked guest: the new build if that is ready, or else the old one as it was at the checkpoint.
+// builds batches of its own, and keeps all that they say. Those bring only the time until the new
+// build is ready, and then a copy of some requests that are waiting. It ends with a parked guest:
+// the new build if that has outlived them, or else the old one as it was at the checkpoint.
+//
+// A signal is rehearsed in the same way, with no new build. That always ends at the checkpoint.
 #pragma once
 
 #include "protocol/environment/environment.h"
+#include "protocol/lockstep/rewriter.h"
+#include "protocol/replica/input_queue.h"
 #include "protocol/replica/service_clock.h"
 #include "protocol/wire/guest_records.h"
 
@@ -14,9 +19,10 @@ namespace abreast::replica {
 // What an operator asks for.
 struct DeployOrder {
   Release release;
-  uint32_t allowed_ms = 0;   // for the old build to end and the new one to be ready
-  bool may_lose = false;     // the server's connections and its memory
-  bool drops_store = false;  // the new build gets nothing that the old one has stored
+  uint32_t allowed_ms = 0;       // for the old build to end and the new one to be ready
+  bool may_lose = false;         // the server's connections and its memory
+  bool drops_store = false;      // the new build gets nothing that the old one has stored
+  uint8_t rehearsed_signal = 0;  // if any, nothing is deployed
 };
 
 // What a deploy would cost, if an operator confirmed it.
@@ -25,10 +31,12 @@ enum class DeployLoss { kNone, kNothingStored, kPartLeftOut, kStoreNotTaken };
 class BuildTrial {
  public:
   enum class Step {
+    kRehearsing,
     kEnding,
     kParkingOld,
     kPassing,
     kStarting,
+    kServing,
     kParkingNew,
     kRollingBack,
     kPassed,
@@ -38,7 +46,8 @@ class BuildTrial {
 
   // All must outlive it. `batch` is the checkpoint's.
   BuildTrial(Environment& environment, const Clocks& clocks, ServiceClock& service_clock,
-             const DeployOrder& order, uint64_t batch);
+             const DeployOrder& order, uint64_t batch, const InputQueue& waiting,
+             const lockstep::Rewriter& rewriter);
 
   // Says when to call again at the latest.
   Time advance();
@@ -57,9 +66,13 @@ class BuildTrial {
   std::vector<Buffer> take_output() { return std::move(output_); }
 
  private:
-  bool runs_old() const { return step_ == Step::kEnding || step_ == Step::kParkingOld; }
-  bool runs_new() const { return step_ == Step::kStarting || step_ == Step::kParkingNew; }
-  void issue(uint8_t flags, std::optional<wire::Order> order = std::nullopt);
+  bool runs_old() const { return step_ <= Step::kParkingOld; }
+  bool runs_new() const { return step_ >= Step::kStarting && step_ <= Step::kParkingNew; }
+  void issue(uint8_t flags, std::optional<wire::Order> order = std::nullopt,
+             const std::vector<Buffer>& packets = {});
+  std::vector<Buffer> copy_waiting_requests() const;
+  Time rehearse();
+  Time serve();
   Time run_guest();
   void on_parked();
   void judge_legacy();
@@ -72,8 +85,13 @@ class BuildTrial {
   ServiceClock& service_clock_;
   const DeployOrder& order_;
   const uint64_t batch_;
+  const InputQueue& waiting_;
+  const lockstep::Rewriter& rewriter_;
   const Time ends_at_ = clocks_.now + order_.allowed_ms * 1ms;
-  Step step_ = Step::kEnding;
+  Step step_ = order_.rehearsed_signal != 0 ? Step::kRehearsing : Step::kEnding;
+  int64_t stamp_ns_ = service_clock_.stamp(clocks_.now);  // of the latest batch
+  const int64_t first_stamp_ns_ = stamp_ns_;
+  Time serves_until_{};
   std::optional<wire::Consumed> consumed_;  // unless a batch is being run
   Time issued_at_{};
   Time awaited_since_{};  // by the awake clock

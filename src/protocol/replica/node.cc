@@ -371,6 +371,9 @@ Testimony Node::testify() const {
   const Status now = status();
   own.is_protected = now.is_protected;
   own.answers = now.serving;
+  own.restarted_in = epoch_of_restart(replica_.history, own.record->reason == kRestartedReason
+                                                            ? replica_.disk.saved().position.epoch
+                                                            : UINT64_MAX);
   own.has_lost_record = replica_.session->trust() != ArbiterSession::Trust::kSound;
   own.awaited_restoration = replica_.session->restoration_to_testify();
   return own;

@@ -31,6 +31,10 @@ std::optional<std::string> Primary::request_deploy(const DeployOrder& order) {
   deploy_.has_backup = peer_.has_value();
   deploy_.began_at = replica_.clocks.now;
   replica_.follower.forget();
+  if (order.rehearsed_signal != 0) {
+    cut_for_deploy();
+    return std::nullopt;
+  }
   replica_.environment.prepare_next_guest(
       {.release = deploy_.order.release, .is_heir = true, .drops_store = order.drops_store});
   replica_.environment.log("A deploy begins.");
@@ -119,9 +123,13 @@ void Primary::begin_trial() {
       replica_.clocks.now < deploy_.stalled_at + kSettlesWithin)
     return;
   deploy_.stage = Stage::kTrying;
-  replica_.environment.log("Clients wait while the old build ends and the new one starts.");
-  deploy_.trial = std::make_unique<BuildTrial>(
-      replica_.environment, replica_.clocks, replica_.service_clock, deploy_.order, deploy_.batch);
+  replica_.environment.log(
+      deploy_.order.rehearsed_signal != 0
+          ? "Clients wait while a signal is rehearsed. The server will be rolled back."
+          : "Clients wait while the old build ends and the new one starts.");
+  deploy_.trial = std::make_unique<BuildTrial>(replica_.environment, replica_.clocks,
+                                               replica_.service_clock, deploy_.order, deploy_.batch,
+                                               replica_.input_queue, guest_.rewriter());
 }
 
 Time Primary::keep_trial() {
@@ -132,7 +140,8 @@ Time Primary::keep_trial() {
     on_guest_lost("could not be rolled back");
   } else if (trial.step() == BuildTrial::Step::kRolledBack) {
     deploy_.loss = trial.loss();
-    note_event(replica_.history, "rolled back", "a deploy failed", unix_ms(replica_.environment));
+    if (deploy_.order.rehearsed_signal == 0)
+      note_event(replica_.history, "rolled back", "a deploy failed", unix_ms(replica_.environment));
     give_up_deploy(std::exchange(deploy_.trial, nullptr)->failure());
   } else {
     deploy_.output = std::exchange(deploy_.trial, nullptr)->take_output();
@@ -158,15 +167,18 @@ void Primary::accept_release() {
                                        to_milliseconds(deploy_.stall)));
 }
 
+// `sentence` is empty after a rehearsal that the server has outlived.
 void Primary::give_up_deploy(const std::string& sentence) {
   if (deploy_.trial) return deploy_.trial->give_up(sentence);
   const bool held_guest = deploy_.holds_guest();
-  deploy_.stage = Stage::kFailed;
+  deploy_.stage = sentence.empty() ? Stage::kDone : Stage::kFailed;
   deploy_.failure = sentence;
   if (held_guest) {
     deploy_.stall = replica_.clocks.now - deploy_.stalled_at;
     let_guest_go();
   }
+  if (deploy_.order.rehearsed_signal != 0)
+    return replica_.environment.log(sentence.empty() ? "The rehearsal has passed." : sentence);
   replica_.environment.discard_next_guest();
   if (peer_ && deploy_.has_backup) peer_->send(0, ReleaseOffer{});
   replica_.environment.log(fmt::format("{} The old build carries on.", sentence));
@@ -185,7 +197,8 @@ Primary::~Primary() {
   deploy_.failure = fmt::format(
       "{}This machine stopped being the primary during the deploy.",
       deploy_.trial && !deploy_.trial->failure().empty() ? deploy_.trial->failure() + " " : "");
-  deploy_.stage = deploy_.stage > Stage::kTrying ? Stage::kInterrupted : Stage::kFailed;
+  if (deploy_.stage >= Stage::kSettling) deploy_.stall = replica_.clocks.now - deploy_.stalled_at;
+  deploy_.stage = Stage::kInterrupted;
   deploy_.trial.reset();
 }
 

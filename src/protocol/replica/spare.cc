@@ -355,7 +355,7 @@ static bool lacks_runtime(Environment& environment, const Fingerprint& theirs) {
 // The service has been deployed since this machine's guest was started, or has a runtime that this
 // machine must be sent. A warm copy stays warm.
 bool Spare::takes_up_release(const Fingerprint& theirs, const std::string& source) {
-  if (theirs.release.id == replica_.environment.guest_release().id &&
+  if (replica_.environment.guest_release().can_stand_for(theirs.release) &&
       (source.empty() || !lacks_runtime(replica_.environment, theirs)))
     return true;
   if (!replica_.follower.is_ready_for(theirs.release.id)) {

@@ -63,7 +63,7 @@ struct Order {
   enum Kind : uint8_t {
     kMoveLimit,  // one of those in guest/limits.h, for good
     // Unless one with that id has been given lately, the server neither handles nor blocks it, or
-    // the phase is not kServing.
+    // the phase is not kServing. An id of 0 makes it a rehearsal, which enters kEnding.
     kSignal,
     kEndServer,  // by SIGTERM, for a deploy: see ServerPhase
     kDraw,       // in a replay: the next of the values that followed this batch's Consumed
@@ -74,7 +74,7 @@ struct Order {
   Kind kind = kMoveLimit;
   uint8_t signal = 0;
   uint8_t unused[4] = {};
-  uint64_t value = 0;  // a limit in the unit of its setting, or a signal's id, which is not 0
+  uint64_t value = 0;  // a limit in the unit of its setting, or a signal's id
 };
 
 enum class ServerPhase : uint8_t {

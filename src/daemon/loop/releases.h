@@ -1,0 +1,25 @@
+// Between a machine's settings and the release that a service runs.
+#pragma once
+
+#include "config/config.h"
+#include "io/launch/guest_process.h"
+#include "protocol/environment/fingerprint.h"
+
+namespace abreast::daemon {
+
+// Its id is 0, and its runtime is each machine's own.
+replica::Release release_in(const config::Guest& guest);
+// A new one, from the machine's file as that is now, or else as it was at the start.
+replica::Release release_as_configured(const config::Config& config);
+// Throws Error if no guest can be of that release.
+launch::GuestProcess::Options with_release(launch::GuestProcess::Options options,
+                                           const replica::Release& release);
+
+// Notes on the disk a release that this machine can start from its kept set of that name, for when
+// the program that its settings name has gone. Throws Error.
+void keep_release(const config::Config& config, const replica::Release& release,
+                  const std::string& files);
+// Only `release` and `files` are set.
+std::optional<replica::Fingerprint> kept_release(const config::Config& config);
+
+}  // namespace abreast::daemon
