@@ -123,6 +123,20 @@ class WithoutAVolume(FolderTest):
         with self.known_bug(741):
             self.assertIsNotNone(got)
 
+    def test_a_mapping_that_is_grown_shows_all_that_another_program_has_written(self):  # bug 820
+        self.deploy("cards", "4111;")
+        client = self.connect(self.start_server(obliging.COMMAND, storage=None))
+        mapping = f"""
+import ctypes
+libc = ctypes.CDLL(None)
+libc.mmap.restype = libc.mremap.restype = ctypes.POINTER(ctypes.c_char)
+cards = libc.mremap(libc.mmap(None, 8192, 1, 1, os.open("{self.data}/cards", 0), None), 8192, 5, 0)
+"""
+        self.assertIsNone(ask(client, f"exec({mapping!r}, globals())"))
+        with open(self.data / "cards", "r+") as file:
+            file.write("4222;" * 1000)
+        self.assertEqual(ask(client, "libc.mremap(cards, 5, 5000, 1)[:5000].count(b'4222;')"), 1000)
+
     def test_a_job_cannot_be_removed_and_the_servers_own_file_outlasts_a_failover(self):
         self.deploy("job", "pay")
         lab = self.start_server(obliging.COMMAND, verify=True)

@@ -144,7 +144,9 @@ long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int fl
         "shared memory of no file can't grow, nor a private and writable mapping of a file",
         ENOMEM);
   }
-  const bool stays = window::is_free(address + bytes, new_bytes - bytes);
+  // A mapping of one of the machine's files has not followed other programs' writes.
+  const bool stays =
+      !range->file->is_on_disk() && window::is_free(address + bytes, new_bytes - bytes);
   if (!stays && flags != MREMAP_MAYMOVE) return -ENOMEM;
   const size_t added = stays ? new_bytes - bytes : new_bytes;
   if (stays) range->offset = range->end_offset();

@@ -324,6 +324,7 @@ long Node::fill(const Mapping& mapping) {
     for_each_page_of_data(mapping, [&](MutableBytes page, int64_t at) { read(page, at); });
     return 0;
   }
+  look_at_disk();
   long count = 0;
   mapping.change(0, size(), [&](MutableBytes part, int64_t at) {
     while (!part.empty() && (count = read(part, at)) > 0) {
