@@ -318,3 +318,35 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 776 | [An earlier build's store could not be run](bug-776-an-earlier-builds-store-could-not-be-run.md) | fixed |
 | 777 | [Renamed machines could not be revived](bug-777-renamed-machines-could-not-be-revived.md) | fixed |
 | 778 | [An old order to stop was obeyed again](bug-778-an-old-order-to-stop-was-obeyed-again.md) | fixed |
+| 640 | [A fork after a deploy ended both replicas](bug-640-a-fork-after-a-deploy-ended-both-replicas.md) | fixed |
+| 641 | [A build that died of its first request was kept](bug-641-a-build-that-died-of-its-first-request-was-kept.md) | fixed |
+| 642 | [A deployed flaw had no way back](bug-642-a-deployed-flaw-had-no-way-back.md) | fixed |
+| 643 | [A reload ended the server](bug-643-a-reload-ended-the-server.md) | fixed |
+| 644 | [A key with a passphrase crashed every replica](bug-644-a-key-with-a-passphrase-crashed-every-replica.md) | fixed |
+| 645 | [A deploy renumbered files](bug-645-a-deploy-renumbered-files.md) | fixed |
+| 646 | [A failed restart claimed success](bug-646-a-failed-restart-claimed-success.md) | fixed |
+| 647 | [A reload deafened nginx](bug-647-a-reload-deafened-nginx.md) | fixed |
+| 648 | [A large volume stalls a deploy](bug-648-a-large-volume-stalls-a-deploy.md) | **open**, wholly or in part |
+| 649 | [A deployed archive was refused](bug-649-a-deployed-archive-was-refused.md) | fixed |
+| 650 | [A removed build barred the return](bug-650-a-removed-build-barred-the-return.md) | fixed |
+| 651 | [A first state lacked its command](bug-651-a-first-state-lacked-its-command.md) | fixed |
+| 652 | [A deploy dropped clients unasked](bug-652-a-deploy-dropped-clients-unasked.md) | fixed |
+| 653 | [A restart beside a failing disk never ended](bug-653-a-restart-beside-a-failing-disk-never-ended.md) | fixed |
+| 654 | [A long path ended a restart](bug-654-a-long-path-ended-a-restart.md) | fixed |
+| 655 | [An etcd without logins locked replicas out](bug-655-an-etcd-without-logins-locked-replicas-out.md) | fixed |
+| 656 | [A sealed key barred backups](bug-656-a-sealed-key-barred-backups.md) | fixed |
+| 657 | [A deploy chills the spare](bug-657-a-deploy-chills-the-spare.md) | **open**, wholly or in part |
+| 658 | [A restart released alone](bug-658-a-restart-released-alone.md) | fixed |
+| 659 | [A restart lowered limits](bug-659-a-restart-lowered-limits.md) | fixed |
+| 660 | [A grown state fills the files](bug-660-a-grown-state-fills-the-files.md) | **open**, wholly or in part |
+| 661 | [A failed disk barred a backup after a deploy](bug-661-a-failed-disk-barred-a-backup-after-a-deploy.md) | fixed |
+| 662 | [Save replaced a symbolic link](bug-662-save-replaced-a-symbolic-link.md) | fixed |
+| 663 | [Check skipped etcd's files](bug-663-check-skipped-etcds-files.md) | fixed |
+| 664 | [A piped archive was called damaged](bug-664-a-piped-archive-was-called-damaged.md) | fixed |
+| 665 | [A key with a byte order mark was refused](bug-665-a-key-with-a-byte-order-mark-was-refused.md) | fixed |
+| 750 | [Threads that stream hold a batch open](bug-750-threads-that-stream-hold-a-batch-open.md) | fixed |
+| 790 | [An endless job is copied](bug-790-an-endless-job-is-copied.md) | fixed |
+| 791 | [A state that every request crashes is kept](bug-791-a-state-that-every-request-crashes-is-kept.md) | **open**, wholly or in part |
+| 792 | [A wait for a handler passes for a deadlock](bug-792-a-wait-for-a-handler-passes-for-a-deadlock.md) | fixed |
+| 793 | [A hang at a descriptor is copied](bug-793-a-hang-at-a-descriptor-is-copied.md) | fixed |
+| 820 | [A mapping that grew in place missed another program's bytes](bug-820-a-grown-mapping-missed-appended-bytes.md) | fixed |
