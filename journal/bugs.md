@@ -350,3 +350,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 792 | [A wait for a handler passes for a deadlock](bug-792-a-wait-for-a-handler-passes-for-a-deadlock.md) | fixed |
 | 793 | [A hang at a descriptor is copied](bug-793-a-hang-at-a-descriptor-is-copied.md) | fixed |
 | 820 | [A mapping that grew in place missed another program's bytes](bug-820-a-grown-mapping-missed-appended-bytes.md) | fixed |
+| 830 | [A slow primary is blamed, but goes late](bug-830-a-slow-primary-is-blamed-but-goes-late.md) | **open**, wholly or in part |

@@ -58,6 +58,12 @@ TEST(Scripted, AFullNetworkCostsNoBackupThoughTheLinkHasItsOwn) {
   support::known_bug(481, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, APrimaryThatIsSixTimesSlowerGoesInTime) {
+  const std::string failure =
+      failure_of("crawler_goes_late", "sick: a primary whose guest crawls has not gone");
+  support::known_bug(830, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, OutputIsNotHeldForASecondBehindAVeryThinLink) { expect_to_pass("thin_link"); }
 
 TEST(Scripted, ATakeoverAsTheQueuesDrainLosesOnlyTheTimeThatItsLastStampWaited) {
