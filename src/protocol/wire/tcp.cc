@@ -78,7 +78,7 @@ bool has_sound_lengths(Bytes bytes) {
   return header_bytes >= kTcpHeaderBytes && header_bytes <= total - tcp_offset;
 }
 
-// A sender may list its blocks in any order.
+// A sender may list its blocks in any order, and they may overlap.
 SackBlocks read_sack(Bytes edges, Sequence ack) {
   std::array<std::pair<uint32_t, uint32_t>, kMostOptionBytes / 8> runs{};
   for (auto& [start, end] : runs) {
@@ -89,7 +89,11 @@ SackBlocks read_sack(Bytes edges, Sequence ack) {
   }
   std::ranges::sort(runs);
   SackBlocks sack;
-  for (const auto& [start, end] : runs) sack.add(start, end);
+  for (auto [start, end] : runs) {
+    for (const SackBlocks::Block& earlier : sack.blocks)
+      start = std::max(start, uint32_t{earlier.end});
+    sack.add(start, end);
+  }
   return sack;
 }
 

@@ -96,6 +96,14 @@ TEST(Tcp, SackBlocksMayComeInAnyOrder) {
   EXPECT_EQ(parse_packet(bytes).value().segment.sack, (SackBlocks{{{{10, 40}}}}));
 }
 
+TEST(Tcp, SackBlocksMayOverlap) {
+  Segment segment{.ack = {1000}, .flags = kAck};
+  segment.sack = SackBlocks{{{{10, 20}, {10, 40}, {20, 50}}}};
+  Buffer bytes;
+  append_packet(bytes, segment);
+  EXPECT_EQ(parse_packet(bytes).value().segment.sack, (SackBlocks{{{{10, 50}}}}));
+}
+
 TEST(Tcp, SackBlocksMoveWithTheAck) {
   Segment segment{.ack = {0xffff'fff0}, .flags = kAck, .timestamps = Timestamps{1, 2}};
   for (uint32_t start : {10, 20, 40, 60, 80}) segment.sack.add(start, start + 10);
