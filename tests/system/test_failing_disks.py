@@ -105,7 +105,7 @@ class FailingDisks(FaultTest):
         wrong = Path(self.disk, "wrong")
         wrong.write_text("?")
         self.assert_succeeds(lab.run_on(lab.status()["primary"], ["mount", "--bind", str(wrong), str(self.tariff)]))
-        answer = count(client)
+        self.assertIn(answer := count(client), ("", "2"))
         with self.known_bug(154):
             self.assertEqual(answer, "2")
 

@@ -19,7 +19,7 @@ class Surge(SystemTest):
         job |= {"duration": SURGE_S, "patience": 15, "timeline": timeline}
         with Load(lab, **job, may_fail=True) as load:
             ended_ms = load.finish()["measured_from_unix_ms"] + SURGE_S * 1000
-        self.assertEqual(load.result["wrong"], 0)
+        self.assertEqual((load.result["wrong"], load.result["resets"]), (0, 0))
         answers = collections.Counter()  # by the second since then
         with open(timeline) as file:
             for row in csv.DictReader(file):

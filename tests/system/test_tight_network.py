@@ -25,7 +25,7 @@ class TightNetwork(SystemTest):
                 joined = lab.wait_protected(30)
             if joined:
                 self.fail_over_and_time_it(lab, load, joined)
-        self.assertEqual(load.result["wrong"], 0)
+        self.assertEqual((load.result["wrong"], load.result["resets"]), (0, 0))
 
     def test_a_mute_backup_keeps_the_bound(self):
         # The pair fits, and a lone primary only once its answers merge.
@@ -36,7 +36,7 @@ class TightNetwork(SystemTest):
             time.sleep(4)
             lab.fault("heal")
             stall_ms = load.finish()["longest_stall_ms"]
-        self.assertEqual(load.result["wrong"], 0)
+        self.assertEqual((load.result["wrong"], load.result["resets"]), (0, 0))
         with self.known_bug(67):
             self.assertLess(stall_ms, MOST_STALL_MS)
 

@@ -13,4 +13,4 @@ class ServiceAtFault(LabError):
 
 
 class ClientHarmed(ServiceAtFault):
-    """A checking client may have met worse than a wait: a wrong answer, or a reset."""
+    """A checking client may have met worse than a wait: a wrong answer, none at all, or a reset."""

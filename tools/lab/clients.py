@@ -65,7 +65,7 @@ class Client:
             self._close()
 
     def _has_only_waited(self):
-        """Whether the result rules a wrong answer and a reset out."""
+        """Whether the result shows that every request had its right answer in the end."""
         return False
 
     def wait_for(self, start, timeout_s=120):
@@ -134,7 +134,7 @@ class Load(Client):
     }
 
     def _has_only_waited(self):
-        return not self.result["wrong"] and not self.result["resets"]
+        return not any(self.result[name] for name in ("wrong", "resets", "unanswered", "connect_failures"))
 
 
 # Load's default cards end here, so the other clients can run beside it.
