@@ -351,3 +351,6 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 793 | [A hang at a descriptor is copied](bug-793-a-hang-at-a-descriptor-is-copied.md) | fixed |
 | 820 | [A mapping that grew in place missed another program's bytes](bug-820-a-grown-mapping-missed-appended-bytes.md) | fixed |
 | 830 | [A slow primary is blamed, but goes late](bug-830-a-slow-primary-is-blamed-but-goes-late.md) | **open**, wholly or in part |
+| 604 | [The main load has no slack for a crowded host](bug-604-the-main-load-has-no-slack-for-a-crowded-host.md) | **open**, wholly or in part |
+| 606 | [Timeouts that can't keep the bound are accepted](bug-606-timeouts-that-miss-the-bound-are-accepted.md) | **open**, wholly or in part |
+| 831 | [Overlapping SACK blocks were read in two ways](bug-831-overlapping-sack-blocks-were-read-two-ways.md) | fixed |

@@ -44,3 +44,19 @@ These are waits that `6b8b72c` did not have. Each bought an end to lost data or 
 | 139 | A surge of requests is too much for both twins. | The backup stays, and clients waited 7 to 12 s at five times the main load, against about 4 s when it was dropped. |
 
 That of bug [83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) has each ask one member for its status as often, and has every machine write a small file whenever the record changes.
+
+## The fixes of bugs 600 to 683
+
+By `./run bench main --seconds 10`, on an otherwise idle virtual machine with 32 EPYC cores, in turn, with nothing stolen. The small load adds `--cards 100000 --connections 500 --rate 5000`. Every answer was right. Times are in ms.
+
+| load | commit | p50 | p99 | longest wait | a checkpoint's pause |
+|---|---|---|---|---|---|
+| main | `94e9f9b8` | 3.1, 2.7, 3.0 | 7.3, 6.1, 6.5 | 20, 13, 22 | 0.22, 0.22, 0.24 |
+| | `e283a53f` | 8.9, 11.6, 11.1 | 16.6, 22.0, 23.1 | 96, 56, 48 | 2.7, 3.6, 3.2 |
+| main, `--storage none` | `94e9f9b8` | 0.12, 0.11, 0.13 | 0.52, 0.37, 0.37 | 7, 5, 7 | 0.10, 0.10, 0.10 |
+| | `e283a53f` | 0.14, 0.14, 0.16 | 3.9, 3.8, 4.2 | 14, 13, 16 | 2.5, 2.7, 2.9 |
+| small | `94e9f9b8` | 2.0, 1.9, 2.0 | 4.5, 4.4, 5.1 | 9, 10, 9 | 0.11, 0.10, 0.10 |
+| | `e283a53f` | 2.2, 2.2, 2.4 | 4.8, 5.3, 5.7 | 12, 10, 14 | 0.30, 0.32, 0.35 |
+
+**The main load's p99 is three times what it was, and ten times without storage.** The pause points to the fix of bug 168, by which each cut reads the guest's page tables. Stores are also no longer patched, for bug 670. The two were not timed apart.
+The fix is kept, since it closes a way to lose data. Reading the tables outside the pause would win most of it back.

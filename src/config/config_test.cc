@@ -6,6 +6,7 @@
 
 #include "base/test_support.h"
 #include "config/text_file.h"
+#include "support/known_bug.h"
 
 namespace abreast::config {
 namespace {
@@ -84,6 +85,11 @@ TEST(Config, TheFastProfileGivesDefaultsThatKeysOverride) {
       parse_config({with("[timing]\npeer_timeout_ms = 33\nprofile = 'fast'"), "/etc/a.toml"});
   EXPECT_EQ(config.timing.heartbeat, replica::kFastHeartbeat);
   EXPECT_EQ(config.timing.peer_timeout, 33ms);
+}
+
+TEST(Config, APeersTimeoutMustLeaveTimeForSelfDoubt) {
+  const std::string text = with("[timing]\npeer_timeout_ms = 700");
+  support::known_bug(606, [&] { EXPECT_THROW(parse_config({text, "/etc/a.toml"}), Error); });
 }
 
 TEST(Config, StorageIsOnOnlyWithOneKey) {

@@ -1,0 +1,37 @@
+# The gate pins its tests, and explains its failures
+
+**The problem.** Three trees in four had passed `./run test`, and then failed it on another run. The last one failed `FiftyPairs` and both `Hogs` tests. Its log was cut short, and its last lines named no reasons.
+
+| change | why |
+|---|---|
+| Each `FAIL` line has its reason, and the last lines repeat it. The test's folder keeps the last status and the stolen time. | A failure may show only once. |
+| Each system test is pinned to the cores that it declares. | They were only counted. |
+| The simulators have a phase of their own. | Their idle priority did not yield to labs, whose daemons are in other scheduling groups. |
+| The tests of heavy writing run alone. | All labs' disks and etcds sync one disk. A tmpfs for each would part them, but [eases every takeover](a-slow-disk-stops-the-arbiter.md). |
+| A script's mark must match the whole complaint. A system test's excuses no wrong answer, missing answer or reset of a checking client. | A mark for two bytes of window had excused every failure of P1. `sim_mark_hides_no_wrong_byte` plants a bug under that mark. |
+
+**What pinning changes.** On under eight cores Abreast doesn't spin, and has fewer threads. So only the tests that declare eight or more now run as on a large machine.
+One test turned out to rest on that: on three or six cores a join fitted within the lowest limit of memory, with the old programs too. `Shortages` now declares eight.
+
+## The failures that led to this
+
+| test | what is known |
+|---|---|
+| `FiftyPairs`, after 55.5 s | Its traceback ends in `lab up`, before any client or fault, so no answer was wrong and no state lost. Its last line was cut off. The time fits [bug 607](bug-607-a-machine-exited-if-etcd-was-slow-as-it-started.md), which failed it in the same place after 60.7 s, and is fixed. |
+| Both `Hogs` tests, which began as that one failed | **Unexplained.** No reason was kept. To force it, the old programs ran `FiftyPairs` and then both on six crowded cores. The first failed, and both passed. Both read the replicas' `smaps_rollup` under a timed load, but that is a guess. |
+| `test_cores`, a SIGSEGV after a takeover, at `94e9f9b8` | That tree had [bug 330](bug-330-the-scavenger-punched-out-its-own-stack.md), which shows just so. There is no stack, so that is not proved. |
+| `test_archives`, a disk struck as slow | [Bug 227](bug-227-a-large-write-can-strike-a-disk.md)'s kind. Not repeated. |
+| `ALongUploadGetsAScaledWindow`, at `94e9f9b8` | By reading, an upload then had to bring four windows within one period, of about five round trips, or its count began again. A leaky bucket has replaced that. 100 runs passed. The old code was not run again. |
+| Twenty switchovers, with a stall of 2,054 ms. A thin line, with 0.5% too many bytes | **Unexplained,** and not yet forced. The host was stealing up to 48%. |
+
+**A lead.** On those six cores `FiftyPairs` failed in another way: etcd answered too late for all of 180 s. A replica that wants a lease asks every 60 ms while it has no answer, so fifty of them may keep a slow etcd slow.
+
+## The first run with these changes, on `e283a53f`
+
+| failure | cause |
+|---|---|
+| The packet fuzzer | [Bug 831](bug-831-overlapping-sack-blocks-were-read-two-ways.md). |
+| Every guest, under the address sanitizer | The new stack canary read a fifth key from an array of four. |
+| `test_verifying_catches_a_core_whose_writes_are_missed` | The fix of bug 168 repaired the bug that the test plants. |
+
+One shard of the simulator's scripts, under the thread sanitizer, kept the machine waiting for minutes, and was ended by hand since the run had failed already. There are now 48 shards.
