@@ -6,7 +6,7 @@
 **Cause.** Debian's compiler turns neither protection on by itself, and the package is built without `dpkg-buildflags`. A certificate is usually public.
 
 **Fix.** Every library of `abreast`'s is built with stack protectors, stack clash protection and `_FORTIFY_SOURCE`. A canary of the runtime's
-would change under a parked guest, so only its TCP, UDP and file server have one, with fortified calls. [That canary](../src/guest/core/canary.h) is in the image, and none of that code is on a machine's own stack at a cut. Only its owner can read `ca.pem`. A list of revocations in the link's authority's file is heeded, where it used to be ignored.
+would change under a parked guest, so only its TCP, UDP and file server have one, with fortified calls. [That canary](../src/guest/core/canary.h) is in the image, and none of that code is on a machine's own stack at a cut. It was first hashed with a fifth key of four, which the sanitized build's assertions caught. Only its owner can read `ca.pem`. A list of revocations in the link's authority's file is heeded, where it used to be ignored.
 Only the certificates that it names are refused: a list that is missing or out of date bars nobody, or it would one day keep every backup out.
 
 **Open.**

@@ -10,7 +10,9 @@ namespace abreast::guest {
 [[noreturn, gnu::used]] void on_smashed_stack() asm("__stack_chk_fail");
 void on_smashed_stack() { die("The runtime's stack has been overwritten."); }
 
-// Its first byte ends any string.
-void choose_canary() { canary = keyed_hash(HashUse::kCanary, 0) << 8; }
+void choose_canary() {
+  draw_entropy({reinterpret_cast<uint8_t*>(&canary), sizeof canary});
+  canary <<= 8;  // Its first byte ends any string.
+}
 
 }  // namespace abreast::guest

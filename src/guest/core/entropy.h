@@ -49,7 +49,7 @@ inline void (*recall_copy_of_stream)(const EntropyStream&) = nullptr;
 void draw_from(EntropyStream& stream, MutableBytes bytes);
 
 // Hashes that a client can't predict.
-enum class HashUse : uint8_t { kConnectionTable, kInitialSequence, kPorts, kFiles, kCanary };
+enum class HashUse : uint8_t { kConnectionTable, kInitialSequence, kPorts, kFiles };
 uint64_t keyed_hash(HashUse use, uint64_t value);
 
 state::Entropy describe_entropy();
