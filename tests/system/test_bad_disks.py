@@ -80,8 +80,8 @@ class DeadDisks(BadDiskTest):
         status = self.cut_power(lab, lose_superblock, protected=False)
         self.assertEqual((count(), status["machines"]["b"]["storage"]["state"]), (2, "failing"))
 
-    def crash_after_the_strike(self, lab, count):
-        lab.wait_for("the strike", lambda now: is_left_out("b", now))
+    def crash_after_the_strike(self, lab, count, machine="b"):
+        lab.wait_for("the strike", lambda now: is_left_out(machine, now))
         self.assertEqual(count(), 1)
         lab.wait_new_epoch(self.kill_guests(lab), SERVES_WITHIN_S)
         self.assertEqual(count(), 2)
@@ -90,6 +90,15 @@ class DeadDisks(BadDiskTest):
         lab, count = self.start_counter()
         break_disk(lab, "b")
         self.crash_after_the_strike(lab, count)
+
+    def test_not_even_while_the_spare_is_off(self):
+        lab, count = self.start_counter(spares=1)
+        before = lab.wait_warm(PROTECTED_WITHIN_S)
+        [spare] = set("abc") - {before["primary"], before["backup"]}
+        lab.fault(f"kill {spare}")
+        lab.wait_for("the spare's loss", lambda now: now["spare"] != "warm")
+        break_disk(lab, before["backup"])
+        self.crash_after_the_strike(lab, count, before["backup"])
 
     def test_nor_one_that_hangs(self):
         lab, count = self.start_counter()

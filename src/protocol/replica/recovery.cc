@@ -57,10 +57,10 @@ void Recovery::on_record(const Record& record, const ArbiterReply& reply, bool h
         spares_.size() < kMaxSparesAsked) {
       const int64_t recent = version_ - 2 * (kIntroductionLasts / replica_.settings.touch_interval);
       const auto& read = notice->last_read;
-      spares_.try_emplace(
-          notice->witness.address,
-          IntroducedSpare{notice->witness.name,
-                          read && read->first == record.lineage && read->second >= recent});
+      spares_.try_emplace(notice->witness.address,
+                          IntroducedSpare{notice->witness.name,
+                                          read && read->first == record.lineage &&
+                                              read->second >= recent && read->second <= version_});
     }
   }
 }
@@ -314,6 +314,10 @@ std::optional<std::string> Recovery::reason_to_wait_for_bystanders() const {
   }
   if (!silent || is_revival() || has_waited_enough()) return std::nullopt;
   for (const auto& [name, address] : others()) {
+    // A disk that didn't count has lost nothing, so its machine's kept record is as good as a
+    // spare's.
+    if (record_.value().disk_of(name) == nullptr && members_.has_heard_enough(clocks_.now))
+      continue;
     const auto found = witnesses_.find(name);
     if (found != witnesses_.end() &&
         (found->second.testimony.stored || found->second.testimony.makes_way))
