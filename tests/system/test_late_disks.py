@@ -135,4 +135,4 @@ class LateDisks(PowerCutTest):
             silent_ms = before["machines"][before["backup"]]["arbiter_silent_ms"]
             lab.wait_for("a checkpoint that the backup lacks", is_ahead, 30)
 
-        self.assertIn("has a later state", self.lose_a_replica_with_etcd("primary", part))
+        self.assertIn("which had a later state", self.lose_a_replica_with_etcd("primary", part))
