@@ -99,7 +99,7 @@ class LateDisks(PowerCutTest):
         lab.wait_for("the news", lambda _: "etcd has been rolled back" in lab.log(stale), SERVES_WITHIN_S)
 
     def lose_a_replica_with_etcd(self, role, beforehand=lambda lab: None):
-        """The other waits for that machine, and then nothing is lost. Gives the other's log."""
+        """The other waits for that machine, and then nothing is lost. Gives the lab, and the other."""
         lab, count = self.start_counter()
         self.assertEqual((count(), count()), (1, 2))
         wait_steady(lab)
@@ -114,7 +114,7 @@ class LateDisks(PowerCutTest):
             power.restart(state, MEMBERS)
         lab.wait_for("the wait", lambda now: "out of touch" in now["machines"][other]["note"], 30)
         self.assert_returns_with_all(lab, count)
-        return lab.log(other)
+        return lab, other
 
     def test_a_backup_that_missed_a_restart_of_etcd_waits_for_its_partners_disk(self):
         self.lose_a_replica_with_etcd("primary")
@@ -135,4 +135,5 @@ class LateDisks(PowerCutTest):
             silent_ms = before["machines"][before["backup"]]["arbiter_silent_ms"]
             lab.wait_for("a checkpoint that the backup lacks", is_ahead, 30)
 
-        self.assertIn("which had a later state", self.lose_a_replica_with_etcd("primary", part))
+        lab, backup = self.lose_a_replica_with_etcd("primary", part)
+        lab.wait_for("the backup to give way", lambda _: "which had a later state" in lab.log(backup))

@@ -229,7 +229,7 @@ class Members(CounterTest):
         lab.wait_for("the disk", lambda _: its.exists())
         lab.stop(spare)
         # As after a revival that knew nothing of this machine's last epoch.
-        later = json.loads(its.read_text()) | {"epoch": 9, "backup": None}
+        later = json.loads(its.read_text().splitlines()[0]) | {"epoch": 9, "backup": None}
         later["primary"]["name"] = spare
         with lab.disk(spare) as folder:
             (folder / "records").mkdir(exist_ok=True)
