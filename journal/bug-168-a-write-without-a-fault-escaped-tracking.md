@@ -47,7 +47,7 @@ The likely cause is that a patrol also runs in the hurried rounds just before a 
 **That was not enough.** A checkpoint of a guest of over 64 MiB lacked such a write if it was cut before the patrol had come by, and a failover in that moment lost the page's changes.
 That was one lap of the page tables, or one of the comparison if a batched protect had covered the page first.
 
-**Second fix.** The patrol of page tables is gone, and nothing depends on time.
+**Second fix.** Up to 5 GiB of page tables' worth, nothing depends on time.
 
 - Each cut reads all page tables of every core. It first asks Linux only what is unprotected, which takes a faster path than the patrol did, and then asks of those parts what is mapped.
 - A batched protect reports the pages that it has protected, in [`SweptPages`](../src/guest/control.h). The host takes those that it didn't know of.
@@ -56,6 +56,8 @@ A scan after the pause was considered. It would spare the guest, but not the cli
 
 **Its cost** is that scan in each pause, which grows with the guest's size and its cores. `tracking_cost` prints it as `cut_us`: 0.47 ms for 1 GiB on one core of a busy machine, where the patrol took 1.7.
 
-**What is left.** A write that lifts no protection, as one to the image's file or to the runtime's own noted pages, is found only by the comparison. It hides none of the server's writes.
+**Open.** For a larger guest that scan [was tried, and stalled clients](bug-821-every-cut-stalled-a-sparse-guest.md). It keeps the patrol, and the window of one lap. Only synchronous userfaultfd is left to try.
+
+A write that lifts no protection, as one to the image's file or to the runtime's own noted pages, is found only by the comparison. It hides none of the server's writes.
 
 **Tests.** [test_missed_writes.py](../tests/system/test_missed_writes.py), and `Scrubbing` in [tracking_test.cc](../tests/guest/tracking_test.cc).

@@ -6,6 +6,8 @@ from support.faults import FaultTest
 SETUP = """exec('''
 import ctypes, mmap
 ballast = b"x" * ({ballast_mib} << 20)
+sparse = mmap.mmap(-1, {stretches} + 1 << 21, mmap.MAP_PRIVATE | 0x4000)  # MAP_NORESERVE
+sparse[:: 1 << 21] = b"x" * ({stretches} + 1)
 page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)
 page[0] = 1
 address = ctypes.addressof(ctypes.c_char.from_buffer(page))
@@ -13,10 +15,10 @@ address = ctypes.addressof(ctypes.c_char.from_buffer(page))
 
 
 class MissedWrites(FaultTest):
-    def start_and_poke(self, role, ballast_mib):
+    def start_and_poke(self, role, ballast_mib, stretches=0):
         lab = self.start_lab(guest=obliging.COMMAND, cards=None, inject="stack")
         connection = self.connect(lab)
-        self.assertIsNone(obliging.ask(connection, SETUP.format(ballast_mib=ballast_mib)))
+        self.assertIsNone(obliging.ask(connection, SETUP.format(ballast_mib=ballast_mib, stretches=stretches)))
         address = obliging.ask(connection, "address")
         lab.wait_protected()
         for _ in range(3):  # until the page is protected again
@@ -49,6 +51,26 @@ class MissedWrites(FaultTest):
         self.fail_over(lab)
         self.assertEqual(obliging.ask(connection, "list(page[:3])"), [1, 7, 9])
         self.assertEqual(missed, 1)
+
+    def test_one_to_a_guest_with_very_many_page_tables_outlasts_a_failover(self):
+        lab, connection, _ = self.start_and_poke("primary", ballast_mib=0, stretches=4000)
+        self.assertEqual(obliging.ask(connection, "page.__setitem__(2, 9) or list(page[:3])"), [1, 7, 9])
+        self.fail_over(lab)
+        found = obliging.ask(connection, "list(page[:3])")
+        self.assertIn(found, ([1, 7, 9], [1, 0, 0]))
+        with self.known_bug(168):
+            self.assertEqual(found, [1, 7, 9])
+
+    def test_such_a_guests_cuts_do_not_wait_for_its_page_tables(self):  # bug 821
+        lab, _, machine = self.start_and_poke("primary", ballast_mib=0, stretches=10_000)
+        self.await_repair(lab, machine)
+
+        def pause_ms():
+            before = lab.status()["checkpoint_pause_ms_total"]
+            lab.checkpoint()
+            return lab.status()["checkpoint_pause_ms_total"] - before
+
+        self.assertLess(min(pause_ms() for _ in range(5)), 20)
 
     def test_one_to_a_large_primary_is_found_and_its_page_is_tracked_again(self):
         lab, connection, machine = self.start_and_poke("primary", ballast_mib=80)

@@ -23,6 +23,8 @@ constexpr size_t kRangesInScan = 512;
 constexpr PageNumber kPagesInTable = 512;
 constexpr PageNumber kPagesWorthACall = 128;
 constexpr uint64_t kStepBytes = 64 << 20;
+constexpr PagemapScan kMapped{.flags = 0,
+                              .category_mask = PagemapScan::kWritten | PagemapScan::kPresent};
 
 }  // namespace
 
@@ -136,15 +138,31 @@ void WriteProtection::run_scan(const launch::Region& piece, PagemapScan scan,
   }
 }
 
+void WriteProtection::find_unprotected(Extent extent, checkpoint::PageList& pages) const {
+  const Stretches stretches(Stretch(extent.first, extent.end));
+  for (const launch::Region& piece : pieces_of(stretches, guest::kImageBytes))
+    run_scan(piece, kMapped, [&](Extent found) { checkpoint::append_pages({found}, pages); });
+}
+
+bool WriteProtection::covers_more_than(size_t page_tables) const {
+  size_t pages = 0;
+  return std::any_of(covered_.begin(), covered_.end(), [&](const Stretch& each) {
+    return (pages += each.upper() - each.lower()) > page_tables * kPagesInTable;
+  });
+}
+
 // Linux is several times faster if it is asked only what is unprotected. But that includes pages
 // which were never touched, so those parts are looked at again.
-void WriteProtection::find_unprotected(checkpoint::PageList& pages) {
+void WriteProtection::find_all_unprotected(size_t most_page_tables, checkpoint::PageList& pages) {
+  if (covers_more_than(most_page_tables)) return;  // Even to find the new pages would take long.
   cover_new_pages();
-  const PagemapScan mapped{.flags = 0,
-                           .category_mask = PagemapScan::kWritten | PagemapScan::kPresent};
+  if (covers_more_than(most_page_tables)) return;
   for (const launch::Region& piece : pieces_of(covered_, guest::kImageBytes)) {
     Extents open;
     run_scan(piece, {.flags = 0}, [&](Extent found) {
+      if (found.end - found.first > kPagesWorthACall)
+        found.first = next_existing_page(guest_.image_fd(), found.first).value_or(found.end);
+      if (found.first >= found.end) return;  // A hole is not mapped.
       if (open.empty() || found.first > open.back().end + kPagesWorthACall) open.push_back(found);
       open.back().end = std::max(open.back().end, found.end);
     });
@@ -152,7 +170,7 @@ void WriteProtection::find_unprotected(checkpoint::PageList& pages) {
       const uint64_t offset = first * kPageBytes;
       run_scan(
           {piece.guest_address + offset - piece.image_offset, offset, (end - first) * kPageBytes},
-          mapped, [&](Extent found) { checkpoint::append_pages({found}, pages); });
+          kMapped, [&](Extent found) { checkpoint::append_pages({found}, pages); });
     }
   }
   check_guest_outlasted_scan();

@@ -42,9 +42,11 @@ class WriteProtection {
   // Appends the pages that are unprotected, and protects them. The guest may be running, but is
   // then interrupted for 15 us or so for each 2 MiB that it has written to.
   void take_written(checkpoint::PageList& pages);
-  // Appends the pages that are mapped and unprotected. It changes nothing, and so doesn't interrupt
-  // the guest.
-  void find_unprotected(checkpoint::PageList& pages);
+  // Appends the pages of `extent` that are mapped and unprotected. It changes nothing, and so
+  // doesn't interrupt the guest.
+  void find_unprotected(checkpoint::Extent extent, checkpoint::PageList& pages) const;
+  // The same for the whole image, but it does nothing if that takes more page tables.
+  void find_all_unprotected(size_t most_page_tables, checkpoint::PageList& pages);
 
  private:
   using Stretch = boost::icl::right_open_interval<checkpoint::PageNumber>;
@@ -52,6 +54,7 @@ class WriteProtection {
 
   // Adds to `covered_` the page tables' worth of addresses around each page that has appeared.
   void cover_new_pages();
+  bool covers_more_than(size_t page_tables) const;
   // The guest's addresses for `stretches`, in pieces of at most `most_bytes`.
   std::vector<launch::Region> pieces_of(const Stretches& stretches, uint64_t most_bytes) const;
   // Returns as ioctl() does.
