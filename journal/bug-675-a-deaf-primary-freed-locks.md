@@ -11,4 +11,6 @@ To send signs to the backup as well would not do, since all input is numbered by
 
 **Cost.** A dead backup's own locks go about 0.6 s after it has been put out, and not after its death.
 
-**Test.** `test_a_primary_that_has_gone_deaf_frees_no_other_machines_lock` in [test_mount.py](../tests/system/test_mount.py) forces the race with a long `peer_timeout_ms`.
+**Tests.** [mount_gateway_test.cc](../src/io/mount/mount_gateway_test.cc) holds the primary deaf for a second.
+`test_a_primary_that_has_gone_deaf_frees_no_other_machines_lock` in [test_mount.py](../tests/system/test_mount.py) was meant to force the race with a long `peer_timeout_ms`, but passes without the fix too.
+Probably a deaf primary's TCP stops sending once its window is full, so how many batches reach the backup is chance.

@@ -267,7 +267,7 @@ class Locks(VolumeTest):
         self.assertEqual(spares("os.write(files['batch'], b'still mine')"), 10)
 
     def test_a_primary_that_has_gone_deaf_frees_no_other_machines_lock(self):  # bug 675
-        # The backup goes on taking its input for longer than a mount may be silent.
+        # The backup waits for longer than a mount may be silent.
         lab = self.start(set=["timing.peer_timeout_ms=600"])
         (holder,) = self.lockers("b")
         self.assertEqual(holder("lock('ledger')"), "ok")

@@ -1,1 +1,2 @@
 abreast_library(tunnels SOURCES mount_gateway.cc mount_table.cc mount_tunnels.cc USES net replica)
+abreast_test(mount_gateway_test SOURCES mount_gateway_test.cc USES tunnels)
