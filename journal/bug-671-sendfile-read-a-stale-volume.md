@@ -17,7 +17,9 @@ Found by: outside testing.
 **Fix.** [`CacheWatch`](../src/daemon/mount/cache_watch.h) does that for each open file of which Linux has cached a page. Any program's own `stat` now does the same at once.
 Its calls wait out any outage. Had they timed out as others do, an idle program would have lost its files and locks.
 
-**Open.** Such a read can still be behind by 50 ms, and a round trip for each cached file. It stays behind through an outage, if the writer keeps both size and time, or if the file was empty and nothing has looked at it since.
+**Cost.** While such a file is open, an idle service with storage keeps taking checkpoints.
+
+**Open.** Such a read can still be behind by 50 ms, and a round trip for each cached file. It stays behind through an outage, if the writer keeps both size and time, as the server's stores through a mapping do until `msync`, or if the file was empty and nothing has looked at it since.
 No exact fix is possible outside the kernel. Patches for Linux that make `splice` obey direct I/O exist, but the test machine's kernel lacks them.
 
 **Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), `test_every_read_sees_every_kind_of_write` passes, and `test_sendfile_sees_a_write_at_once` is expected to fail.
