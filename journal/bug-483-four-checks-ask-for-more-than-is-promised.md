@@ -7,7 +7,7 @@ Found by: four of 300,000 fresh seeds. Each verdict is one model's, from the tra
 | `stale_park_in_deploy` | P1: an ACK that the primary does not have | A joiner fails while a lone primary's slow guest is on its way to a cut, and a deploy then cuts again. The guest parks at the first cut and is resumed. `Host::resume_guest` takes that for the start of the trial, and so judges by a state from before the deploy's own cut. What left was in that cut's synced checkpoint. |
 | `stamp_from_before_deploy` | the guest's clock went back | A primary that holds its guest cuts with the stamp of its last batch, and the trial's batches have had later ones. The real runtime never lets a stamp put its clock back: see `set_now`. The simulated one demands that no stamp tries. |
 | `founded_twice` | the guest's clock has lost 6,338 s | The only machine loses the service 3 ms after it has claimed it, and the operator starts it afresh, with another clock. The oracle still holds it to the first. |
-| `copy_reaches_last_touch` | P7: a disk that is too old serves | The only disk that counts is put back to a copy whose synced position is before the last one in etcd. Probably the copy also had that checkpoint, unsynced, and it outlasted the cut. That is [P7's stated limit](../docs/promises.md#p7-all-that-clients-were-told-outlasts-a-power-cut). The trace doesn't show the positions, so **this one is not proved**. |
+| `copy_reaches_last_touch` | P7: a disk that is too old serves | The check is right, and this run belongs to [bug 211](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md). The first guess was that the copy had a later checkpoint, unsynced. A trace of the positions refuted that. |
 
 My first guess for the first was that output of a deploy had left before the new build was accepted. But the primary had not yet logged that clients wait, so no trial had begun.
 

@@ -42,6 +42,9 @@ The revival at a copy takes three runs, in which the two machines share no netwo
 In the third the backup is told all that it is in the first, and the primary and its operator all that they are in the second. Only the operator can tell, by looking: the command names the silent replica, and says to restart it.
 So the simulator must excuse such a run, and does so only where that run's own facts show that nothing could have warned the backup.
 
+**A try at the longer gap.** A replica was made to wait for its partner's machine after every gap of over 2 s, whatever the members said. The first expected failure then passed, and so did 1,000 simulated runs.
+But seven tests of takeovers failed, among them `HealthyPairNeedsNoArbiterButALoneReplicaDoes`: any outage of etcd beside one dead machine then took a revival, which resets every connection and makes the operator serve that same state on no better evidence. It was undone. Way 2 was not tried.
+
 ## The evidence that is used
 
 | tried | why it is no fix |

@@ -215,9 +215,14 @@ TEST(Scripted, NoCheckFailsWhereNoPromiseIsBroken) {
   const std::string failures =
       failure_of("stamp_from_before_deploy", "contract: the clock of .'s guest went back") +
       failure_of("stale_park_in_deploy", "P1: port 2001 was sent an ACK that c does not have") +
-      failure_of("founded_twice", "clock: the guest's has lost [0-9]+ ms") +
-      failure_of("copy_reaches_last_touch", "P7: . serves from a disk that is too old");
+      failure_of("founded_twice", "clock: the guest's has lost [0-9]+ ms");
   support::known_bug(483, [&] { EXPECT_EQ(failures, ""); });
+}
+
+TEST(Scripted, ASoleDiskThatWasPutBackDoesNotServeThoughAWriteToEtcdWasDelayed) {
+  const std::string failure =
+      failure_of("copy_reaches_last_touch", "P7: . serves from a disk that is too old");
+  support::known_bug(211, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, ALateAnswerWithALaterRecordExposesARollback) { expect_to_pass("late_answer"); }

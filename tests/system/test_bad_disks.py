@@ -3,6 +3,7 @@
 import os
 import signal
 import tempfile
+import time
 import tomllib
 from pathlib import Path
 
@@ -186,3 +187,27 @@ class StateFolder(BadDiskTest):
 
     def test_the_copies_of_programs(self):
         self.spoil_each_way("files/*/*")
+
+    def test_beside_an_empty_disk_it_serves_all_that_was_told_or_names_its_flaw(self):
+        def has_verdict(status):
+            return status["serving"] or "This machine's" in (status["machines"]["a"] or {}).get("note", "")
+
+        lab, count = self.start_counter(inject="stack", set="storage.log_unread_code=true")
+        told = count()
+        for pattern in ("records/lab", "store/*.log", "store/*.inputs", "files/*/*"):
+            for way in (garble, truncate, Path.unlink):
+                time.sleep(1)  # for a touch of the record, which says how far each disk has come
+                for words in ("kill all", "wipe b"):
+                    lab.fault(words)
+                with lab.disk("a") as state:
+                    sound = {file.relative_to(state): file.read_bytes() for file in state.glob(pattern)}
+                    for name in filter(sound.get, sound):
+                        way(state / name)
+                lab.fault("restart")
+                if not lab.wait_for("a verdict", has_verdict, SERVES_WITHIN_S)["serving"]:
+                    lab.fault("kill all")
+                    with lab.disk("a") as state:
+                        for name, data in sound.items():
+                            (state / name).write_bytes(data)
+                lab.restart(PROTECTED_WITHIN_S)
+                self.assertEqual(count(), told := told + 1, (pattern, way.__name__))

@@ -53,6 +53,18 @@ class LateDisks(PowerCutTest):
         lab, _, _ = self.boot_an_old_copy_alone(set="storage.wait_for_other_disk_ms=4000")
         lab.wait_for("the service", lambda status: status["serving"], SERVES_WITHIN_S)
 
+    def test_nor_does_an_old_copy_serve_beside_an_empty_disk_though_etcd_was_away(self):
+        lab, count = self.start_counter()
+        wait_steady(lab)
+        lab.fault("cut arbiter")
+        put_back = self.copy_disk(lab, "a")
+        self.assertEqual(count(), 1)
+        for words in ("kill all", "wipe b", "heal"):
+            lab.fault(words)
+        put_back()
+        with self.known_bug(211):
+            self.assert_never_serves(lab)
+
     def leave_the_backup_behind(self, fault):
         """The primary answers alone and dies, and etcd goes back to where the backup left it."""
         lab, count = self.start_counter()

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
+
 namespace abreast::replica {
 namespace {
 
@@ -131,6 +133,13 @@ TEST_F(DiskRollTest, OrOnceNeitherReplicaHasStorage) {
   pair();
   set(0, kNone, 0, kNone);
   EXPECT_EQ(wanted(), "");
+}
+
+TEST_F(DiskRollTest, ButNotWhenASpareWithoutStorageReplacesTheMachineThatHadIt) {
+  list("c");
+  pair();
+  set(0, kNone, 0, kNone);
+  support::known_bug(811, [&] { EXPECT_EQ(wanted(), "c"); });
 }
 
 }  // namespace

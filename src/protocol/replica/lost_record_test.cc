@@ -559,6 +559,13 @@ TEST_F(LostRecordTest, LonePrimaryFallsSilentIfACopyOfItHasWrittenTheRecord) {
   EXPECT_EQ(a().node().restore_record(false), Restoration::kNeedsConfirmation);
 }
 
+TEST_F(LostRecordTest, NorDoesItServeUntilItsNextWrite) {
+  leave_behind(b());
+  pair.arbiter.write(pair.arbiter.record());
+  const bool serves = a().status().serving;
+  support::known_bug(29, [&] { EXPECT_FALSE(serves); });
+}
+
 TEST_F(LostRecordTest, NeitherReplicaOfAPairGoesOnAloneIfCopiesOfBothHaveWrittenTheRecord) {
   pair.run(1s);
   for (auto& [writer, tally] : pair.arbiter.tallies) tally += 2;
