@@ -437,8 +437,9 @@ class LargeDeploys(DeployTest):
         (self.root / "history").write_bytes(os.urandom(1 << 20) * 100)
         lab = self.start_lab(cards=4096, set=[f'guest.volumes=["{self.root}"]'])
         result = lab.deploy([], "--json", *PATIENT)
+        self.assert_succeeds(result)
         with self.known_bug(648):
-            self.assertTrue(result.returncode == 0 and json.loads(result.stdout)["stall_ms"] < 200, result)
+            self.assertLess(json.loads(result.stdout)["stall_ms"], 200)
 
     def test_the_spare_has_the_new_build_as_soon_as_the_pair(self):
         lab = self.start_lab(cards=4096, spares=1, link_mbit=300)

@@ -111,6 +111,15 @@ class Signal(ServerTest):
         self.assertIn("would end the server", reload(lab).stderr)
         self.assertEqual(ask(client, "heard, threading.active_count()"), ([], 1))
 
+    def test_so_is_one_whose_handler_computes_and_then_raises_it_again(self):
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client = self.connect(lab, 30)
+        self.assertEqual(ask(client, "(signal := __import__('signal')) and 0"), 0)
+        handler = "lambda *_: (sum(range(2_000_000)), signal.signal(1, signal.SIG_DFL), signal.raise_signal(1))"
+        self.assertEqual(ask(client, f"[signal.signal(1, {handler}), 0][1]"), 0)
+        self.assertIn("would end the server", reload(lab).stderr)
+        self.assertEqual(ask(client, "1"), 1)
+
     def test_nginx_is_not_reloaded(self):
         site = self.enterContext(Site())
         lab = self.start_server(site.command, set=site.settings, storage=None)

@@ -73,7 +73,10 @@ void deliver(const siginfo_t& details, Frame* frame) {
   int signal = details.si_signo;
   if (is_ignored(signal)) return;
   if (action_for(signal).is_default()) {
-    if (signal == SIGTERM) end_server_if_told(128 + signal);
+    // A handler may raise an operator's signal again, as Go's does.
+    for (int operators : {SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGQUIT}) {
+      if (signal == operators) end_server_if_told(128 + signal);
+    }
     die_of_signal(signal);
   }
 

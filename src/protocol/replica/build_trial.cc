@@ -12,7 +12,8 @@ constexpr size_t kMaxRequestsTried = 64;
 // A server may listen before it loads its data. But clients wait for one that is never idle.
 constexpr Duration kLongestWaitForIdleness = 1s;
 constexpr int kIdlenessGetsOneIn = 4;  // parts of the time that is allowed
-// By the server's clock, which a rehearsal may hurry, since it is put back.
+// By the server's clock, which a rehearsal may hurry, since it is put back. That clock is never
+// behind the real one, so clients wait no longer either.
 constexpr Duration kRehearsalLasts = 1s;
 
 // No batch of the trial's outlasts it.
@@ -116,8 +117,10 @@ Time BuildTrial::rehearse() {
     step_ = Step::kParkingOld;
     issue(wire::Batch::kCut);
   } else {
-    stamp_ns_ =
-        std::max(stamp_ns_ + kLongestTick.count(), std::min(consumed.next_timer_ns, last_ns));
+    // A thread that computes needs its real time.
+    const int64_t next_ns = std::min(consumed.next_timer_ns, last_ns);
+    if (consumed.runaway_threads == 0)
+      stamp_ns_ = std::max(stamp_ns_ + kLongestTick.count(), next_ns);
     issue(0);
   }
   return Time::max();
