@@ -64,4 +64,18 @@ void demand_service_name(const config::Config& config) {
   }
 }
 
+// No word of a command line can hold a NUL.
+std::string shielded(std::string word) {
+  if (word.starts_with('[') && word.ends_with(']')) word.push_back('\0');
+  return word;
+}
+
+CLI::Option* add_server_command(CLI::App& command, std::vector<std::string>& words,
+                                const char* help) {
+  return command.add_option("COMMAND", words, help)->transform([](std::string word) {
+    if (word.ends_with('\0')) word.pop_back();
+    return word;
+  });
+}
+
 }  // namespace abreast::cli

@@ -65,4 +65,10 @@ void add_stop_command(CLI::App& app);
 void add_switchover_command(CLI::App& app);
 void add_wait_command(CLI::App& app);
 
+// CLI11 takes a word in square brackets for a list. So main() shields those that follow `--`, and
+// the option that takes a server's command gives them back as they were typed.
+std::string shielded(std::string word);
+CLI::Option* add_server_command(CLI::App& command, std::vector<std::string>& words,
+                                const char* help);
+
 }  // namespace abreast::cli

@@ -5,6 +5,7 @@
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/settings.h"
 #include "daemon/loop/signs_of_life.h"
+#include "io/disk/open_files.h"
 
 namespace abreast::cli {
 namespace {
@@ -57,6 +58,13 @@ void say_what_volumes_start_from(const config::Config& config) {
     throw Error("The volumes have more names than guest.max_file_names allows. Raise that.");
 }
 
+// No record need name it: the service may have been renamed, or the machine installed anew.
+bool has_store(const config::Config& config) {
+  const config::Path& folder = config.storage.folder;
+  return config.storage.is_on() && std::filesystem::is_directory(folder) &&
+         !disk::OpenFiles::segments_in(folder).list().empty();
+}
+
 void confirm(const config::Config& config) {
   fmt::print(stderr,
              "This starts {} empty, on this machine. All that it held will be gone for good.\n"
@@ -74,7 +82,11 @@ void create(const Target& target, const Options& options) {
   }
   if (!options.discard_state) daemon::refuse_if_recorded(config);
   daemon::refuse_if_arbiter_hides(config);
+  // Only the record that the census has judged may be replaced.
+  const std::optional<std::string> old =
+      daemon::insist(config, {.key = daemon::record_key(config)}).value;
   daemon::Census census = refuse_if_state_lives(config);
+  if (census.disks.empty() && has_store(config)) census.disks.insert(config.machine.name);
   name_the_silent(census);
   if (!options.discard_state && !census.disks.empty()) {
     throw Error(
@@ -93,7 +105,7 @@ void create(const Target& target, const Options& options) {
   }
   // All that took seconds, in which a spare may have filled a place.
   if (config.in_fleet()) refuse_if_busy(config);
-  daemon::create_record(config, options.discard_state, census.remembered);
+  daemon::create_record(config, old, options.discard_state, census.remembered);
   fmt::print("Created the record of {}. `abreast run` on {} starts it, empty{}.\n",
              config.service.name, config.machine.name,
              config.guest.volumes.empty() ? "" : " but for its volumes");

@@ -95,8 +95,7 @@ void add_deploy_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand(
       "deploy", "On the primary: replaces the server while clients stay connected");
   command->callback([=] { deploy(options->target.load(), *options); });
-  command->add_option("COMMAND", options->command,
-                      "After --. By default, the file's guest.command");
+  add_server_command(*command, options->command, "After --. By default, the file's guest.command");
   command->add_option("--config", options->target.file, "This machine's configuration")
       ->envname("ABREAST_CONFIG")
       ->capture_default_str();

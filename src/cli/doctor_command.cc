@@ -58,7 +58,7 @@ void add_doctor_command(CLI::App& app) {
                                          "Takes the guest and its settings from this file");
   doctor->add_option("--service", arguments->service, "Which of a fleet's services")->needs(file);
   for (CLI::Option* setting :
-       {doctor->add_option("COMMAND", guest.command, "The server and its arguments, after --"),
+       {add_server_command(*doctor, guest.command, "The server and its arguments, after --"),
         doctor->add_option("--user", guest.user, "As guest.user")->capture_default_str(),
         doctor->add_option("--folder", guest.folder, "As guest.folder"),
         doctor->add_option("--environment", guest.environment, "One more NAME=value")

@@ -161,7 +161,7 @@ void add_init_command(CLI::App& app) {
   auto add = [&](const char* name, auto& target, const char* type, const char* help) {
     return command->add_option(name, target, help)->type_name(type)->allow_extra_args(false);
   };
-  command->add_option("COMMAND", blanks.command, "The server and its arguments, after --")
+  add_server_command(*command, blanks.command, "The server and its arguments, after --")
       ->required();
   add("--service", blanks.service, "NAME", "The service's name")->required();
   add("--address", blanks.address, "IP", "What clients connect to: an unused one")->required();

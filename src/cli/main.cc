@@ -42,7 +42,15 @@ int run_command(int argc, char** argv) {
   add_restore_record_command(app);
   add_overlay_command(app);
   add_describe_command(app);
-  CLI11_PARSE(app, argc, argv);
+  std::vector<std::string> words(argv + 1, argv + argc);
+  const auto dashes = std::ranges::find(words, "--");
+  std::transform(dashes, words.end(), dashes, shielded);
+  std::ranges::reverse(words);  // as CLI11 wants them
+  try {
+    app.parse(words);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
   return 0;
 }
 

@@ -6,6 +6,7 @@
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/restart_order.h"
 #include "daemon/loop/signs_of_life.h"
+#include "io/launch/program.h"
 
 namespace abreast::cli {
 namespace {
@@ -75,6 +76,7 @@ void restart(const Target& target, const Options& options) {
   const config::Config config = target.load();
   if (config.in_fleet()) throw Error("A fleet has no storage, from which to take the files.");
   stored_record(config);
+  if (options.as_configured) launch::open_program(config.guest.command.front());
   if (!options.confirmed) {
     fmt::print(stderr,
                "This starts the server of {} anew. It keeps its files, and loses its memory and "

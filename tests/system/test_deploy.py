@@ -356,6 +356,10 @@ class StoringServer(DeployTest):
             deploy.result()
         self.assert_ledger_is_kept()
 
+    def test_arguments_in_square_brackets_reach_the_server_as_they_were_typed(self):
+        self.deploy(self.lab, [*storing(), *(words := ["[4111,4222]", "[]", "--last"])])
+        self.assertEqual(ask(self.client, "sys.argv[2:]"), words)
+
     def test_a_new_build_that_has_accepted_nobody_may_try_to_run_a_helper(self):
         self.deploy(self.lab, storing())
         self.assertNotEqual(ask(self.client, "os.system('true')"), 0)

@@ -1,6 +1,7 @@
 """The disks bring the service back though etcd has lost the record too, but only on an operator's word."""
 
 import os
+import shutil
 import time
 
 from lab.layout import MEMBERS
@@ -37,6 +38,16 @@ class DisksWithoutRecord(PowerCutTest):
         self.assertEqual(number(), 2)
         self.fail_over(lab)
         self.assertEqual(number(), 3)
+
+    def test_plain_create_is_refused_beside_a_store_that_no_record_names(self):
+        lab, _ = self.start_counter(storage=None)
+        for words in ("kill all", "wipe arbiter"):
+            lab.fault(words)
+        for machine in "ab":
+            with lab.disk(machine) as folder:
+                shutil.rmtree(folder / "records")
+        lab.fault("restart")
+        self.assertIn("may still be on the disk of a", lab.abreast("a", "create", "--yes").stderr)
 
     def test_after_a_rollback_the_latest_disk_serves_wherever_the_command_is_given(self):
         lab, number = self.start_counter()

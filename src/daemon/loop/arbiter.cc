@@ -149,9 +149,8 @@ void replace_record(const config::Config& config, const std::optional<std::strin
   }
 }
 
-void create_record(const config::Config& config, bool discard_state,
-                   const std::deque<replica::Record>& ended) {
-  std::optional<std::string> old = insist(config, {.key = record_key(config)}).value;
+void create_record(const config::Config& config, const std::optional<std::string>& old,
+                   bool discard_state, const std::deque<replica::Record>& ended) {
   if (old && !discard_state) throw already_recorded(config);
   if (auto other = read_permit(config);
       config.in_fleet() && other && other->service != config.service.name) {

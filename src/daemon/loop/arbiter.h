@@ -45,8 +45,8 @@ void replace_record(const config::Config& config, const std::optional<std::strin
                     const replica::Record& record);
 // Starts a new history, which this machine may begin with an empty guest. Throws Error if there is
 // a record already, unless it is to be discarded. `ended` are the earlier records that are known.
-void create_record(const config::Config& config, bool discard_state,
-                   const std::deque<replica::Record>& ended);
+void create_record(const config::Config& config, const std::optional<std::string>& old,
+                   bool discard_state, const std::deque<replica::Record>& ended);
 
 // The operator's word is also kept in a file on this machine, and is used up by starting. Otherwise
 // an etcd that was rolled back to a new record would let the machine start empty a second time.
