@@ -145,6 +145,13 @@ class WithTheLog(RestartTest):
         self.assertIn("the old one is back", result.stderr)
         self.debit(client, range(3))
 
+    def test_as_configured_with_a_missing_program_is_refused_and_harms_nothing(self):
+        lab = self.start(obliging.COMMAND)
+        client = self.open_ledger(lab)
+        change_settings(lab, "a", "guest", command=["/no/such/server"])
+        self.assertIn("/no/such/server", lab.abreast("a", "restart", "--yes", "--as-configured").stderr)
+        self.debit(client, range(3))
+
     def test_it_keeps_raised_limits_and_files_at_any_depth_with_their_numbers(self):
         lab = self.start(obliging.COMMAND, "guest.memory_mib=128")
         for machine in "ab":

@@ -115,9 +115,16 @@ class Signal(ServerTest):
         lab = self.start_server(obliging.COMMAND, storage=None)
         client = self.connect(lab, 30)
         self.assertEqual(ask(client, "(signal := __import__('signal')) and 0"), 0)
-        handler = "lambda *_: (sum(range(2_000_000)), signal.signal(1, signal.SIG_DFL), signal.raise_signal(1))"
+        handler = "lambda *_: (sum(range(500_000)), signal.signal(1, signal.SIG_DFL), signal.raise_signal(1))"
         self.assertEqual(ask(client, f"[signal.signal(1, {handler}), 0][1]"), 0)
         self.assertIn("would end the server", reload(lab).stderr)
+        self.assertEqual(ask(client, "1"), 1)
+
+    def test_and_one_whose_handler_is_still_computing_when_the_rehearsal_ends(self):
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client = self.connect(lab, 30)
+        self.assertEqual(ask(client, "[__import__('signal').signal(1, lambda *_: sum(range(1 << 40))), 0][1]"), 0)
+        self.assertIn("was not given", reload(lab).stderr)
         self.assertEqual(ask(client, "1"), 1)
 
     def test_nginx_is_not_reloaded(self):

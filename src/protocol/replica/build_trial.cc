@@ -113,6 +113,8 @@ Time BuildTrial::rehearse() {
   if (consumed.phase == wire::ServerPhase::kEnded) give_up("The signal would end the server.");
   if (consumed.handles_fault != 0) give_up("The signal would crash the server.");
   const int64_t last_ns = first_stamp_ns_ + kRehearsalLasts.count();
+  if (consumed.runaway_threads != 0 && service_clock_.stamp(clocks_.now) >= last_ns)
+    give_up("The server was still computing after 1 s, and may yet end: see `--unrehearsed`.");
   if (consumed.phase != wire::ServerPhase::kEnding || stamp_ns_ >= last_ns || !failure_.empty()) {
     step_ = Step::kParkingOld;
     issue(wire::Batch::kCut);
