@@ -6,6 +6,7 @@ import tomllib
 from pathlib import Path
 
 from lab.machines import write_toml
+from lab.single_faults import wait_steady
 from support import Load, SystemTest
 from support.packets import forge, send_to_service
 
@@ -105,21 +106,29 @@ class BadSetUps(SystemTest):
         result = lab.abreast("a", "run", wrapper=["setpriv", "--bounding-set=-net_raw"])
         self.assert_refused(result, "CAP_NET_RAW|privilege|root")
 
-    def refuse_twin(self, change_command, is_new=False):
+    def refuse_twin(self, change_command):
         """Machine b comes back with another guest. It is turned away, and no client is harmed."""
         lab = self.start_lab()
         with Load(lab, connections=20, hw_share=0.01):
             before = lab.status()
             lab.stop("b")
             lab.wait_new_epoch(before)
-            if is_new:
-                lab.fault("wipe b")
+            lab.fault("wipe b")
             self.configure(lab, "b", "guest", "command", change_command)
             self.assert_refused(lab.abreast("b", "run"), "match|differ|same")
             self.assertFalse(lab.status()["protected"])
 
-    def test_twins_with_different_arguments(self):
-        self.refuse_twin(lambda command: [*command[:-1], str(int(command[-1]) + 1)])
+    def test_a_joiner_with_other_arguments_in_its_file_runs_the_services_own(self):
+        lab = self.start_lab()
+        with Load(lab, connections=20, hw_share=0.01):
+            before = lab.status()
+            lab.stop("b")
+            lab.wait_new_epoch(before)
+            self.configure(lab, "b", "guest", "command", lambda command: [*command[:-1], str(int(command[-1]) + 1)])
+            lab.restart(20)
+            self.assertIn("has taken up the service's release", lab.log("b"))
+            wait_steady(lab)
+            lab.kill("primary")
 
     def test_twins_with_different_programs(self):
         def rebuild(command):
@@ -129,7 +138,7 @@ class BadSetUps(SystemTest):
             return command
 
         # A machine that has kept the old program would run that.
-        self.refuse_twin(rebuild, is_new=True)
+        self.refuse_twin(rebuild)
 
     def test_an_unsupported_system_call_is_named(self):
         # A System V message queue would be state outside the checkpoint.
