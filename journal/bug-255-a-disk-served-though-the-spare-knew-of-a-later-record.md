@@ -10,7 +10,9 @@ The spare came back and said that etcd had been rolled back. The old primary hea
 A living replica's `Canvass` already asks the spares that have left their addresses beside the record. `Recovery` now does so too, and waits half a second for each.
 That left the bug for a spare that boots later. No record says whether a spare still exists, so to await each for good would let one that was retired long ago keep the service down.
 
-A spare now renews its notice every 20 s, with the version of the record that it has read. One that did so within a minute of the record's last write is treated as [a silent member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) is: it is awaited unless each other machine shows a disk that counts.
+A spare now renews its notice every 20 s, with the version of the record that it has read. One that did so within a minute of the record's last write is treated as [a silent member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) is: it is awaited if another machine's disk counted, and now shows nothing.
+
+**What is left.** At first it was awaited beside any machine that showed no disk that counts, which made [bug 812](bug-812-a-silent-spare-and-a-struck-disk-kept-the-service-down.md). Without that, one way is open. etcd's snapshot is taken while b's disk is struck. That disk recovers, b serves alone and is wiped, and etcd is rolled back while the spare is off. The other disk then serves its old state. That is now part of [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md).
 
 **Cost.** A power cut that takes both a replica's disk and the spare's machine needs an operator.
 
