@@ -166,6 +166,50 @@ TEST_F(Bulk, OverlappingPiecesInAnyOrderMakeTheStream) {
   EXPECT_TRUE(far.received == line);
 }
 
+// Endless downloads, whose clients acknowledge all once in each round trip.
+struct Downloads : testing::Test, Session {
+  void start(size_t count, const std::string& commands) {
+    for (size_t index = 0; index < count; ++index) {
+      Client& far = clients.emplace_back(guest, 2 + index);
+      send_syn_for_bulk(far);
+      far.run();
+      far.send(commands);
+      far.run();
+    }
+    for (int round = 0; round < 12; ++round) round_trip();
+  }
+
+  // Gives the bytes that are then in flight.
+  size_t round_trip(uint8_t flags = 0) {
+    guest.skip(100ms);
+    for (Client& far : clients) far.acknowledge();
+    size_t bytes = 0;
+    for (const Sent& sent : guest.run(flags).packets) {
+      bytes += sent.payload.size();
+      for (Client& far : clients) far.take(sent);
+    }
+    return bytes;
+  }
+
+  std::deque<Client> clients;
+};
+
+TEST_F(Downloads, GiveWayToABacklogAndComeBackSlowly) {
+  start(2, "stream\n");
+  ASSERT_GT(round_trip(), 4U << 20);
+  EXPECT_EQ(round_trip(wire::Batch::kBacklog), 2U * (256 << 10));
+  EXPECT_EQ(round_trip(), 2U * (256 << 10));
+  for (int round = 0; round < 24; ++round) round_trip();
+  EXPECT_GT(round_trip(), 4U << 20);
+}
+
+TEST_F(Downloads, ShareWhatMayBeInFlightHoweverWideTheirBuffers) {
+  start(8, "widen\nstream\n");
+  const size_t bytes = round_trip();
+  EXPECT_GT(bytes, 12U << 20);
+  EXPECT_LT(bytes, 18U << 20);
+}
+
 // Twins whose output is compared, and then waits, as it does for the disks.
 struct ComparedDownload : testing::Test, lockstep::Outlet {
   struct Twin : Session {

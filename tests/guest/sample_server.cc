@@ -69,6 +69,8 @@ std::string answer(int fd, Peer& peer, const std::string& command) {
   }
   if (const int on = 1; command == "keepalive")
     ABREAST_CHECK(setsockopt(fd, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on) == 0);
+  if (const int bytes = 4 << 20; command == "widen")
+    ABREAST_CHECK(setsockopt(fd, SOL_SOCKET, SO_SNDBUF, &bytes, sizeof bytes) == 0);
   peer.deaf |= command == "deaf";
   peer.streaming |= command == "stream";
   peer.closing |= command == "close";

@@ -135,6 +135,32 @@ TEST_F(Succession, BytesPassWhetherUnreadUnsentInFlightOrOutOfOrder) {
   EXPECT_EQ(download.received, letters(100000));
 }
 
+TEST_F(Succession, ADownloadsHolesAreStillMendedInOneRoundTrip) {
+  constexpr size_t kMss = 1460;
+  start(options_for({"storing_server"}, Inject::kNone));
+  Client& client = new_client();
+  wire::Segment syn = client.segment(wire::kSyn);
+  syn.options.permits_sack = 1;
+  client.queue(syn);
+  client.next = client.next + 1;
+  client.run();
+  client.send("send 200000\n");
+  guest_->run();
+  deploy(options_for({"storing_server"}, Inject::kNone));
+
+  wire::Segment ack = client.segment();
+  ack.sack.add(kMss, 2 * kMss);
+  ack.sack.add(3 * kMss, 10 * kMss);
+  client.queue(ack);
+  std::set<size_t> starts;
+  for (const Sent& sent : guest_->run().packets) {
+    if (!sent.payload.empty())
+      starts.insert(sent.segment.sequence.distance_from(client.server_start + 1));
+  }
+  EXPECT_TRUE(starts.contains(0));
+  EXPECT_TRUE(starts.contains(2 * kMss));
+}
+
 TEST_F(Succession, BytesBeyondSeveralGapsPass) {
   start();
   Client& client = connected();

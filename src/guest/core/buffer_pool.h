@@ -31,10 +31,14 @@ struct BufferPool {
   // trip, and checkpoints must keep up with that, so all such buffers share a small part of the
   // pool. It should want no more than most_on_path().
   static size_t share_for_long_path(size_t wanted) {
-    constexpr size_t kParts = 16;
-    const size_t part = gauge(kLimit).limit / kParts;
-    return std::min(wanted, part - std::min<size_t>(part, gauge(kLimit).used));
+    const size_t part = part_for_long_paths();
+    return std::min(wanted, part - std::min(part, lent_bytes()));
   }
+  static size_t part_for_long_paths() {
+    constexpr size_t kParts = 16;
+    return gauge(kLimit).limit / kParts;
+  }
+  static size_t lent_bytes() { return gauge(kLimit).used; }
 
   // Says that a buffer had less than it wanted because of the pool.
   static void count_refusal() { ++gauge(kLimit).refusals; }

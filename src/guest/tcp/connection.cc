@@ -76,8 +76,7 @@ long Connection::write(Buffers& buffers) {
     if (SendPool::under_pressure()) SendPool::count_refusal();
   }
   if (count == 0) return -EAGAIN;
-  if (outstanding() + count > Download::kLeastBytes && permits_sack && !has_download)
-    begin_download();
+  consider_download(outstanding() + count);
   if (has_download) download()->buffer.on_write(block.acknowledged_end, written_end);
   written_end += count;
   update_loans();
@@ -85,7 +84,8 @@ long Connection::write(Buffers& buffers) {
   return count;
 }
 
-void Connection::begin_download() {
+void Connection::consider_download(size_t outstanding_bytes) {
+  if (outstanding_bytes <= Download::kLeastBytes || !permits_sack || has_download) return;
   own_tuning().download = new Download;
   has_download = true;
   block.congestion.prolong_slow_start(Download::kMostBytes);

@@ -62,6 +62,7 @@ class Connection final : public TcpSocket {
   uint8_t window_shift() const { return block.scales_window ? offered_window_shift() : 0; }
   // Null for most.
   Download* download() const { return has_download ? tuning().download : nullptr; }
+  void consider_download(size_t outstanding_bytes);
   void end_download();
   size_t most_bytes_in_flight() const {
     if (!has_download) return kSendBufferBytes;
@@ -161,7 +162,6 @@ class Connection final : public TcpSocket {
 
  private:
   int segment_bytes() const override { return block.mss; }
-  void begin_download();
   size_t send_limit() const;
   bool writable() const;
   void await_room();

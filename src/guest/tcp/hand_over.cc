@@ -330,7 +330,10 @@ TcpSocket* Heir::finish(const Holder& holder) {
     if (holder.who == Holder::kLastListener) listener_->enqueue(*connection_);
     if (holder.who == Holder::kEndedServer) stack_.left_open.push_back(*connection_);
     Focus focus(*connection_);
-    if (connection_->has_pcb) stack_.timers.arm_for_transmission(*connection_);
+    if (connection_->has_pcb) {
+      connection_->consider_download(connection_->outstanding());
+      stack_.timers.arm_for_transmission(*connection_);
+    }
   }
   return holder.who == Holder::kStore ? socket_ : nullptr;
 }

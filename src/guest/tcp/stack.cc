@@ -58,6 +58,8 @@ void Stack::close_left_open() {
 }
 
 void Stack::take_packets(const wire::Batch& batch) {
+  const bool has_backlog = (batch.flags & wire::Batch::kBacklog) != 0;
+  if (has_backlog) flight_budget.note_backlog();
   close_left_open();
   if ((batch.flags & wire::Batch::kRevived) != 0) reset_everything();
   if ((batch.flags & wire::Batch::kResend) != 0) {
@@ -69,7 +71,7 @@ void Stack::take_packets(const wire::Batch& batch) {
   for (size_t left = batch.packet_count; left > 0;) left -= take_some_packets(left);
   // After the packets, which may make a retransmission needless.
   const Output::UnaskedRepeats unasked(output);
-  timers.fire(*this, (batch.flags & wire::Batch::kBacklog) != 0);
+  timers.fire(*this, has_backlog);
 }
 
 }  // namespace abreast::guest::tcp

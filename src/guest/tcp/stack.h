@@ -4,6 +4,7 @@
 
 #include "guest/tcp/client_budgets.h"
 #include "guest/tcp/dial.h"
+#include "guest/tcp/flight_budget.h"
 #include "guest/tcp/listener.h"
 #include "guest/tcp/output.h"
 #include "guest/tcp/sender.h"
@@ -30,6 +31,7 @@ class Stack {
   Output output;
   Sender sender;
   int64_t last_batch_ns = 0;
+  FlightBudget flight_budget;
   Table table;
   Ports ports;
   Timers timers;

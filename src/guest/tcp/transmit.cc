@@ -45,8 +45,9 @@ bool may_add_segment(const Connection& connection) {
 size_t room_to_send(const Connection& connection) {
   const ControlBlock& block = connection.block;
   if (!may_add_segment(connection)) return 0;
+  const size_t allowance = connection.stack().flight_budget.allowance(connection);
   return beyond(block.segments_end - block.acknowledged_end,
-                std::min<size_t>(usable_window(connection), connection.most_bytes_in_flight()));
+                std::min<size_t>(usable_window(connection), allowance));
 }
 
 void cut_segment(Connection& connection, size_t bytes) {
