@@ -1,7 +1,7 @@
 """Debian's servers that are written in Go. `./run audit go-all` takes them through every single fault."""
 
 from lab.go_servers import GO_SERVERS, has_gap_or_repeat
-from support import SystemTest
+from support import SystemTest, obliging
 
 PATIENCE_S = 60
 
@@ -30,3 +30,7 @@ class Go(SystemTest):
 
     def test_nats_numbers_each_write_once_through_two_failovers(self) -> None:
         self.outlasts_two_failovers("nats")
+
+    def test_splice_fails_in_the_one_way_at_which_go_copies_by_itself(self) -> None:
+        client = self.connect(self.start_lab(guest=obliging.COMMAND))
+        self.assertEqual(obliging.ask(client, "os.splice(key.fd, os.pipe()[1], 1)"), "EINVAL")

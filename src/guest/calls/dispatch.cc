@@ -51,6 +51,9 @@ long refuse_call(long number) {
     case SYS_execve:
     case SYS_execveat:
       return refuse_process(name_of(number));
+    // Linux says this of files that can't be spliced, and only then does Go read and write instead.
+    case SYS_splice:
+      return refuse(name_of(number), "the runtime does not support it", EINVAL);
     default:
       return refuse(name_of(number), "the runtime does not support it", ENOSYS);
   }
