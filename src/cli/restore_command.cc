@@ -10,6 +10,7 @@
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/releases.h"
 #include "daemon/loop/settings.h"
+#include "io/disk/abandoned.h"
 #include "io/disk/folder.h"
 #include "io/disk/open_files.h"
 #include "io/disk/whole_transfers.h"
@@ -80,7 +81,8 @@ void refuse_if_unlike(const config::Config& config, const replica::ServiceDescri
 // A folder within the store's, whose own lock a waiting replica may hold.
 class Staging {
  public:
-  explicit Staging(const fs::path& store) : path_(store / "restoring"), folder_(made(path_)) {
+  explicit Staging(const fs::path& store)
+      : path_(store / disk::kStagingFolder), folder_(made(path_)) {
     clear();
   }
   ~Staging() {
@@ -90,11 +92,15 @@ class Staging {
 
   store::Disk& disk() { return folder_; }
   void move_into_store() {
-    for (const std::string& name : folder_.list()) {
+    moved_ = folder_.list();
+    for (const std::string& name : moved_) {
       fs::rename(path_ / name, path_.parent_path() / name);
       hand_over(path_.parent_path() / name);
     }
     or_throw(sync_to_disk(path_.parent_path()) ? 0 : -1, "sync " + path_.parent_path().string());
+  }
+  void take_back() const {
+    for (const std::string& name : moved_) fs::remove(path_.parent_path() / name);
   }
 
  private:
@@ -105,6 +111,7 @@ class Staging {
 
   const fs::path path_;
   disk::Folder folder_;
+  std::vector<std::string> moved_;
 };
 
 void confirm(const config::Config& config, const store::Mark& mark) {
@@ -144,7 +151,12 @@ void restore_from(store::ArchiveReader& archive, const config::Config& config, b
       daemon::insist(config, {.key = daemon::record_key(config)}).value;
   for (const replica::Record& each : refuse_if_state_lives(config).remembered) record.end(each);
   staging.move_into_store();
-  daemon::replace_record(config, old, record);
+  try {
+    daemon::replace_record(config, old, record);
+  } catch (const daemon::RecordChanged&) {  // after any other error, the record may be ours
+    staging.take_back();
+    throw;
+  }
   fmt::print("Restored the state of {}. `abreast run` on {} serves it, and the others then join.\n",
              time_of(mark), config.machine.name);
 }

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <thread>
 
@@ -8,6 +9,7 @@
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/signs_of_life.h"
+#include "io/disk/abandoned.h"
 #include "io/disk/open_files.h"
 #include "io/disk/ring_thread.h"
 #include "io/disk/whole_transfers.h"
@@ -171,7 +173,9 @@ class Draft {
   explicit Draft(const fs::path& archive) : archive_(fs::weakly_canonical(archive)) {
     if (fs::is_symlink(archive_) || (fs::exists(archive_) && !fs::is_regular_file(archive_)))
       throw Error(archive_.string() + " is no regular file. Give the name of a file to write.");
+    remove_abandoned();
     const int fd = or_throw(mkostemp(path_.data(), O_CLOEXEC), "create " + archive_.string());
+    flock(fd, LOCK_EX);  // where there are no locks, no draft seems abandoned
     file.add(store::kArchiveName.text(), Descriptor(fd), archive_);
   }
   ~Draft() { unlink(path_.c_str()); }
@@ -185,8 +189,19 @@ class Draft {
   disk::OpenFiles file;
 
  private:
+  static constexpr const char* kMark = ".partial-abreast-";
+
+  // Those of other archives too, since a name may have the date in it.
+  void remove_abandoned() const {
+    std::error_code error;
+    for (fs::directory_iterator each(archive_.parent_path(), error), end; !error && each != end;
+         each.increment(error)) {
+      if (each->path().extension().string().starts_with(kMark)) disk::remove_if_abandoned(*each);
+    }
+  }
+
   const fs::path archive_;
-  std::string path_ = archive_.string() + ".partial-XXXXXX";
+  std::string path_ = archive_.string() + kMark + "XXXXXX";
 };
 
 void save(const config::Config& config, const fs::path& archive, bool even_if_stale) {

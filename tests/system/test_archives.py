@@ -1,10 +1,12 @@
 """`abreast save` makes an archive under load, and `abreast restore` brings it back on other machines."""
 
+import fcntl
 import os
 import re
 import shutil
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lab.layout import built
@@ -70,6 +72,32 @@ class Archives(FaultTest):
         other.fault("kill all")
         other.restart(30)
         self.assertEqual(ask(client, "next(numbers)"), first + 1)
+
+    def test_what_a_killed_save_or_restore_leaves_is_cleared_up(self):
+        lab, _ = self.start_counter()
+        program, staging = lab.state().nodes["a"].command[0], f"{lab.layout.state_folder('a')}/store/restoring"
+        lab.run_on("a", ["prlimit", "--fsize=100000", "--core=0", program, "save", f"{self.archive}-1"])
+        self.assertIn(".partial", "".join(os.listdir(self.archive.parent)))
+        with self.archive.with_name("busy.partial-abreast-123456").open("w") as busy:
+            fcntl.flock(busy, fcntl.LOCK_EX)
+            self.save(lab, "a")
+        self.assertEqual(sorted(os.listdir(self.archive.parent)), ["archive", Path(busy.name).name])
+        self.end_replicas(lab)
+        self.assert_succeeds(lab.run_on("a", ["install", "-D", str(self.archive), f"{staging}/draft"]))
+        lab.restart(30)
+        self.assert_succeeds(lab.run_on("a", ["test", "!", "-e", staging]))
+
+    def test_of_two_restores_at_once_the_loser_keeps_no_image(self):
+        saved, _ = self.start_counter()
+        self.save(saved, "a")
+        saved.fault("kill all")
+        lab = self.start_elsewhere(saved, guest=obliging.COMMAND)
+        with ThreadPoolExecutor() as threads:
+            results = list(threads.map(lambda machine: self.abreast(lab, machine, "restore", "--yes"), "ab"))
+        print(results)
+        for machine, result in zip("ab", results):
+            files = lab.run_on(machine, ["ls", f"{lab.layout.state_folder(machine)}/store"]).stdout
+            self.assertEqual(".log" in files, result.returncode == 0, (result, files))
 
     def restore_elsewhere(self, saved, machine, **options):
         lab = self.start_elsewhere(saved, **{"guest": obliging.COMMAND} | options)

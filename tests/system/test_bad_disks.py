@@ -70,6 +70,20 @@ class FailedSyncs(BadDiskTest):
         self.assertEqual(count(), 3)
 
 
+class RemovedStores(BadDiskTest):
+    def test_stores_that_are_removed_under_both_replicas_are_written_anew(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        for machine in "ab":
+            folder = lab.layout.state_folder(machine)
+            remove = f"mv {folder}/store {folder}/old; rm -r {folder}/old; sync -f {folder}"
+            self.assert_succeeds(lab.run_on(machine, ["sh", "-c", remove]))
+        self.assertEqual(count(), 2)
+        wait_steady(lab)
+        self.cut_power(lab)
+        self.assertEqual(count(), 3)
+
+
 class DeadDisks(BadDiskTest):
     def test_one_that_cannot_be_mounted_keeps_nobody_waiting(self):
         def lose_superblock():

@@ -145,7 +145,8 @@ void replace_record(const config::Config& config, const std::optional<std::strin
                                         old.value_or(""), 0, encode_record(record)});
   auto found = replica::decode_record(reply.value.value_or(""));
   if (!found || found->lineage != record.lineage) {
-    throw Error("The record changed meanwhile, so some replica of this service is still running.");
+    throw RecordChanged(
+        "The record changed meanwhile, so some replica of this service is still running.");
   }
 }
 

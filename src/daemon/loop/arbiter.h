@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/error.h"
 #include "config/config.h"
 #include "io/etcd/etcd_messages.h"
 #include "protocol/environment/environment.h"
@@ -40,7 +41,11 @@ void wait_for_arbiter(const config::Config& config);
 void refuse_if_recorded(const config::Config& config);
 // Throws Error with Etcd::shortcoming(), if there is one.
 void refuse_if_arbiter_hides(const config::Config& config);
-// Writes the first record of a new history. Throws Error if etcd no longer has the text `old`.
+class RecordChanged : public Error {
+ public:
+  using Error::Error;
+};
+// Writes the first record of a new history. Throws RecordChanged if etcd no longer has `old`.
 void replace_record(const config::Config& config, const std::optional<std::string>& old,
                     const replica::Record& record);
 // Starts a new history, which this machine may begin with an empty guest. Throws Error if there is

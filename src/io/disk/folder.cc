@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "io/disk/abandoned.h"
+#include "io/disk/still_named.h"
 #include "io/disk/stored_bytes.h"
 #include "io/disk/whole_transfers.h"
 
@@ -70,12 +72,22 @@ Folder::Folder(const std::filesystem::path& path, MayBeFailing)
 
 void Folder::attach() {
   Descriptor folder = lock_folder(path_);
+  remove_if_abandoned(path_ / kStagingFolder);
   blanks_.emplace(folder.get(), names_in(path_));
+  const std::lock_guard lock(mutex_);
   folder_ = std::move(folder);
+  files_.clear();
+}
+
+// The state may be in memory alone now, so the store must be able to go on in a new folder.
+void Folder::check_place() {
+  if (is_still_named(folder_, path_)) return;
+  attach();
+  throw removed_while_in_use(path_);
 }
 
 std::vector<std::string> Folder::list() {
-  if (!blanks_) attach();
+  if (!blanks_ || !is_still_named(folder_, path_)) attach();
   std::vector<std::string> names = names_in(path_);
   std::erase_if(names, Blanks::is_blank);
   return names;
@@ -84,6 +96,7 @@ std::vector<std::string> Folder::list() {
 void Folder::create(const std::string& name, Bytes contents) {
   const std::string path = path_of(name);
   close_all();
+  check_place();
   const std::optional<std::string> blank = blanks_.value().take();
   // If anything fails from here on, the next draft takes its room.
   const bool has_blank =
@@ -112,6 +125,10 @@ void Folder::append(const std::string& name, Bytes bytes) {
 void Folder::sync(const std::string& name) {
   const File file = open(name);
   or_throw(fdatasync(file->get()), "sync " + path_of(name));
+  if (!is_still_named(*file, path_of(name))) {
+    check_place();
+    throw removed_while_in_use(path_of(name));
+  }
   if (cached_bytes_ < kMostCachedBytes) return;
   cached_bytes_ = 0;
   drop_cache(name);
@@ -134,7 +151,7 @@ void Folder::remove(const std::string& name) {
 
 uint64_t Folder::size(const std::string& name) {
   struct stat facts {};
-  or_throw(fstatat(folder_.get(), name.c_str(), &facts, 0), "find " + path_of(name));
+  or_throw(stat(path_of(name).c_str(), &facts), "find " + path_of(name));
   return facts.st_size;
 }
 

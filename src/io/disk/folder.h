@@ -38,6 +38,7 @@ class Folder final : public store::Disk {
   using File = std::shared_ptr<const Descriptor>;
 
   void attach();
+  void check_place();
   File open(const std::string& name);
   void close(const std::string& name);
   void close_all();

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/time.h"
 #include "io/disk/open_files.h"
+#include "io/disk/ring_thread.h"
 #include "protocol/store/segment.h"
 
 namespace abreast::disk {
@@ -92,6 +93,27 @@ TEST_F(FolderTest, ServesOneReplicaAtATime) {
   const Folder first(path_);
   EXPECT_THROW(Folder{path_}, Error);
   EXPECT_THROW(Folder(path_, Folder::MayBeFailing{}), Error);
+}
+
+TEST_F(FolderTest, OneThatIsMovedAwayFailsOnceAndIsMadeAnew) {
+  Folder folder(path_);
+  folder.create("old", Buffer{1});
+  std::filesystem::rename(path_, root_ / "away");
+  EXPECT_THROW(folder.create("next", Buffer{1}), Error);
+  folder.create("new", Buffer{1});
+  folder.sync("new");
+  EXPECT_TRUE(exists(path_ / "new"));
+  EXPECT_THROW(Folder{path_}, Error) << "it is locked again";
+}
+
+TEST_F(FolderTest, NoFileThatWasRemovedIsSynced) {
+  Folder folder(path_);
+  folder.create("segment", Buffer{1});
+  RingFile ring(path_);
+  ring.open("ring", store::kBlockBytes);
+  for (const char* name : {"segment", "ring"}) std::filesystem::remove(path_ / name);
+  EXPECT_THROW(folder.sync("segment"), Error);
+  EXPECT_THROW(ring.sync(), Error);
 }
 
 TEST_F(FolderTest, OneThatCannotBeMadeFailsUntilItCan) {

@@ -5,6 +5,7 @@
 
 #include "base/poll.h"
 #include "base/sync.h"
+#include "io/disk/still_named.h"
 #include "io/disk/stored_bytes.h"
 #include "io/disk/whole_transfers.h"
 
@@ -50,6 +51,7 @@ void RingFile::write(uint64_t offset, Bytes bytes) {
 
 void RingFile::sync() {
   if (fdatasync(file_.get()) < 0) or_throw(-1, "sync " + path_);
+  if (!is_still_named(file_, path_)) throw removed_while_in_use(path_);
 }
 
 RingThread::RingThread(const std::filesystem::path& folder, const store::Key& key,

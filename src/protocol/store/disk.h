@@ -21,6 +21,7 @@ class Disk {
   virtual void create(const std::string& name, Bytes contents) = 0;
   // Only to the file that was created last.
   virtual void append(const std::string& name, Bytes bytes) = 0;
+  // It fails too if the next process would not find the file.
   virtual void sync(const std::string& name) = 0;
   // The room may come free only a little later.
   virtual void remove(const std::string& name) = 0;

@@ -12,6 +12,7 @@ namespace abreast::store {
 using Kind = Store::Job::Kind;
 
 constexpr int kMostDoublings = 5;
+constexpr Duration kCheckSegmentsEvery = 1s;
 
 static void add_to(Connections& connections, const Store::Job& job) {
   if (job.kind == Kind::kResumeLog) connections = job.connections;
@@ -149,6 +150,10 @@ Time Store::step(Time now) {
     }
     if (writer_ && ((writer_->has_unsynced_commit() && jobs_before_sync_ == 0) ||
                     writer_->unsynced_bytes() >= tuning_.max_unsynced_bytes)) {
+      if (now >= check_segments_at_) {
+        check_segments_at_ = now + kCheckSegmentsEvery;
+        writer_->check_segments();
+      }
       sync();
       return now;
     }

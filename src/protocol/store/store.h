@@ -145,6 +145,7 @@ class Store {
   Manifest next_;       // the last that was described, but for its description and rows
   Manifest committed_;  // likewise
   size_t jobs_before_sync_ = 0;
+  Time check_segments_at_ = Time::min();
   Time retry_at_ = Time::max();
   int failures_ = 0;  // in a row
 };

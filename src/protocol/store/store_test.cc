@@ -410,6 +410,21 @@ TEST_F(StoreTest, ADiskThatFailedAsItWasOpenedLaterGetsTheWholeTable) {
   EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{3}, state));
 }
 
+TEST_F(StoreTest, AStoreThatLosesAnOlderSegmentIsWrittenAnew) {
+  fill(1);
+  const std::string oldest = disk_.list().front();
+  Machine machine(disk_);
+  machine.load();
+  machine.serve_alone();
+  machine.save(2);
+  disk_.remove(oldest);
+  machine.now += 1s;
+  machine.capture(3);
+  for (int count = 0; count < 1000; ++count) machine.step();
+  const State state = machine.save(4);
+  EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{4}, state));
+}
+
 TEST_F(StoreTest, ADiskThatIsNotAwaitedCatchesUpThoughEachStepChangesMoreThanAFrame) {
   Machine machine(disk_);
   machine.serve_alone();

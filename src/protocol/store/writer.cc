@@ -104,6 +104,12 @@ void Writer::sync() {
   remove_needless();
 }
 
+void Writer::check_segments() const {
+  if (whole_base_ == 0) return;
+  for (auto each = sizes_.lower_bound(whole_base_); each != sizes_.end(); ++each)
+    disk_.size(SegmentName{lineage_, each->first}.text());
+}
+
 uint64_t Writer::stored_bytes() const { return segments_bytes() + disk_.blank_bytes(); }
 
 uint64_t Writer::segments_bytes() const {

@@ -40,6 +40,8 @@ class Writer {
   // The log must have a whole base. The checkpoint is safe once sync() has returned.
   void commit(Buffer& entries, const Mark& mark);
   void sync();
+  // Throws Error if a segment has gone that the open log builds on.
+  void check_segments() const;
   uint64_t unsynced_bytes() const { return segment_ ? segment_->unsynced_bytes() : 0; }
   bool has_unsynced_commit() const { return unsynced_commit_.has_value(); }
 

@@ -1,0 +1,23 @@
+// A command locks what it is writing, so that others can clear up after one that was killed.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <filesystem>
+
+#include "base/descriptor.h"
+
+namespace abreast::disk {
+
+// Where `abreast restore` writes, within a store's folder.
+inline constexpr const char* kStagingFolder = "restoring";
+
+// Of a file or a folder. A failure costs only room, and so is ignored.
+inline void remove_if_abandoned(const std::filesystem::path& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  std::error_code ignored;
+  if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) std::filesystem::remove_all(path, ignored);
+}
+
+}  // namespace abreast::disk
