@@ -10,12 +10,14 @@
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/settings.h"
+#include "io/disk/open_files.h"
 #include "io/etcd/etcd_access.h"
 #include "io/launch/program.h"
 #include "io/launch/runtime_interface.h"
 #include "io/link/tls_context.h"
 #include "io/packet/interface.h"
 #include "protocol/replica/own_versions.h"
+#include "protocol/store/survey.h"
 
 namespace abreast::cli {
 namespace {
@@ -46,13 +48,31 @@ void check_link(const config::Link& link, Warnings& warnings) {
 }
 
 // Only the service is given its credentials.
-void check_storage(const config::Storage& storage, Warnings& warnings) {
-  if (!storage.is_on() || !storage.key_credential.empty()) return;
-  config::load_storage_key(storage);
+std::optional<config::StorageKey> check_key(const config::Storage& storage, Warnings& warnings) {
+  if (!storage.is_on() || !storage.key_credential.empty()) return std::nullopt;
+  const config::StorageKey key = config::load_storage_key(storage);
   if (!storage.key_file.empty() && anyone_can_read(storage.key_file)) {
     warnings.push_back(fmt::format("Anyone can read {}, and with it the card data that is stored.",
                                    storage.key_file.string()));
   }
+  return key;
+}
+
+// A machine can join though its disk is empty or failing, or has only another service's state.
+void try_on_store(const config::Config& config, const config::StorageKey& key, Warnings& warnings) {
+  const config::Path& folder = config.storage.folder;
+  if (std::error_code unknown; !exists(folder, unknown)) return;
+  try {
+    const auto record = daemon::read_record(config, daemon::kTryEachMember).record;
+    if (!record) return;
+    disk::OpenFiles segments = disk::OpenFiles::segments_in(folder);
+    const store::Found found = store::survey(segments, key.bytes, record->lineage).found;
+    if (found.condition != store::Condition::kWrongKey) return;
+  } catch (const Error& error) {
+    return warnings.push_back(fmt::format("Cannot try the storage key. {}", error.what()));
+  }
+  throw Error(fmt::format("The storage key does not open {}, so put the earlier key back.",
+                          folder.string()));
 }
 
 // Only warnings, since the file may be meant for another machine.
@@ -132,7 +152,7 @@ bool check_all(const Target& target, bool must_join, Warnings& warnings) {
   config::Config config = target.load();
   check_link(config.link, warnings);
   const io::EtcdAccess readable(config.arbiter);
-  check_storage(config.storage, warnings);
+  const std::optional<config::StorageKey> key = check_key(config.storage, warnings);
   std::vector<config::Config> services;
   if (config.in_fleet()) {
     config::check_services(target.file);
@@ -142,7 +162,9 @@ bool check_all(const Target& target, bool must_join, Warnings& warnings) {
     services.push_back(config);
   }
   for (const config::Config& service : services) check_against_machine(service, warnings);
-  return check_joining(config, services, must_join, warnings);
+  const bool can_join = check_joining(config, services, must_join, warnings);
+  if (can_join && key) try_on_store(config, *key, warnings);
+  return can_join;
 }
 
 nlohmann::json error_as_json(const std::string& sentence) {

@@ -94,11 +94,24 @@ Identity find_or_make_authority(const Arguments& arguments) {
   return authority;
 }
 
+// Of the machines that earlier runs have written.
+bool any_machine_stores(const Path& top) {
+  return std::ranges::any_of(std::filesystem::directory_iterator(top), [](const Path& folder) {
+    const Path file = folder / "abreast.toml";
+    return exists(file) && config::load_config(file).storage.is_on();
+  });
+}
+
 std::string find_or_make_storage_key(const Path& top) {
   config::Storage storage;
   storage.key_file = top / kStorageKeyFile;
-  if (!exists(storage.key_file))
+  if (!exists(storage.key_file)) {
+    if (any_machine_stores(top)) {
+      throw Error(fmt::format("A new machine needs the others' storage key, so put it back as {}.",
+                              storage.key_file.string()));
+    }
     write_new(storage.key_file, config::make_storage_key_text(), kSecret);
+  }
   config::load_storage_key(storage);  // so that one which is damaged is not handed on
   return config::read_text_file(storage.key_file, "the storage key");
 }
@@ -201,7 +214,8 @@ void add_init_command(CLI::App& app) {
     if (both_hear->count() == 0) given.both_hear = !given.routers.empty() && given.timing == "fast";
     // A machine that is added stores if the earlier ones do.
     if (const Path top = arguments->folder; storage->count() == 0 && exists(top / "ca.pem")) {
-      given.storage = exists(top / kStorageKeyFile) ? "checkpoint" : "none";
+      const bool others_store = exists(top / kStorageKeyFile) || any_machine_stores(top);
+      given.storage = others_store ? "checkpoint" : "none";
     }
     init(*arguments);
   });

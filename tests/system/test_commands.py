@@ -81,6 +81,14 @@ class Files(CommandTest):
         self.assert_says(self.init("d"), 1, "64 hexadecimal digits")
         self.assertFalse((self.out / "d").exists())
 
+    def test_init_adds_no_machine_while_the_others_storage_key_is_away(self):
+        self.assert_says(self.init("a"), 0, "storage.key safe")
+        (self.out / "storage.key").unlink()
+        before = self.contents()
+        for options in [], ["--storage", "checkpoint"]:
+            self.assert_says(self.init("b", options=options), 1, "put it back")
+        self.assertEqual(self.contents(), before)
+
     def test_init_without_storage_makes_no_key_and_says_what_that_risks(self):
         self.assert_says(self.init("a", options=["--storage", "none"]), 0, "Storage is off")
         self.assert_says(self.init("b"), 0, "Storage is off")

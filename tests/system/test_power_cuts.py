@@ -261,6 +261,18 @@ class Upkeep(PowerCutTest):
             self.service_each(lab, change)
             self.cut_power(lab)
 
+    def test_the_key_is_changed_on_two_machines_that_pause_when_alone(self):
+        def change(machine, settings):
+            lab.run_on(machine, ["rm", "-r", settings["storage"]["folder"]])
+            settings["storage"] = storage
+
+        lab, count = self.start_counter(set='service.when_alone="pause"')
+        self.assertEqual(count(), 1)
+        storage = self.give_key(lab, "second.key")
+        self.service_each(lab, change)
+        self.cut_power(lab)
+        self.assertEqual(count(), 2)
+
     def test_storage_is_turned_off_under_load_and_no_disk_brings_back_its_old_state(self):
         lab = self.start_lab()
         with self.load(lab):

@@ -72,6 +72,21 @@ class LinkCertificates(UpkeepTest):
             lab.wait_for("the advice to end", lambda now: "stay in use" not in advice_of(now, "a"))
 
 
+class StorageKey(UpkeepTest):
+    storage = None
+
+    def test_one_that_would_not_open_the_store_is_noticed_before_the_next_start(self):
+        lab = self.start_lab()
+        key = Path(lab.layout.file(machines.STORAGE_KEY))
+        right = key.read_text()
+        key.write_text("ab" * 32)
+        self.wait_for_advice(lab, "a", "now has another key")
+        self.assertIn("does not open", lab.abreast("a", "check", "--join").stderr)
+        key.write_text(right)
+        self.assert_succeeds(lab.abreast("a", "check", "--join"))
+        lab.wait_for("the advice to end", lambda now: "earlier key" not in advice_of(now, "a"))
+
+
 class Etcd(UpkeepTest):
     usual_s = 25
 

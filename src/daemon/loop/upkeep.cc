@@ -22,11 +22,21 @@ constexpr Duration kLongestPauseAfterRefusal = 60s;
 constexpr Duration kPauseAtNewEndpoints = 2s;
 constexpr Duration kRenewNoticeEvery = 2s;  // that etcd may be built anew once more
 
+// The other sources can't change while the process runs, or are too costly to ask so often. A pipe
+// gives its key only once.
+std::optional<config::StorageKey> key_in_file(const config::Storage& storage) {
+  std::error_code unknown;
+  if (!storage.is_on() || storage.key_file.empty() || is_other(storage.key_file, unknown))
+    return std::nullopt;
+  return config::load_storage_key(storage);
+}
+
 }  // namespace
 
 Upkeep::Upkeep(const config::Config& config, io::EtcdAccess access, Users users)
     : config_(config),
       users_(std::move(users)),
+      storage_key_(key_in_file(config.storage)),
       latest_(config),
       in_use_{.etcd = std::move(access), .settings = config.machine.text},
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -72,7 +82,17 @@ std::vector<std::string> Upkeep::look(const std::stop_token& stop) {
   });
   attempt("The link's earlier certificates", [&] { renew_link(latest_.link); });
   attempt("The earlier settings for etcd", [&] { renew_etcd(latest_.arbiter, stop); });
+  attempt("The store and its earlier key", [&] { check_storage_key(latest_.storage); });
   return found;
+}
+
+void Upkeep::check_storage_key(const config::Storage& storage) const {
+  if (!storage_key_) return;
+  const std::optional<config::StorageKey> latest = key_in_file(storage);
+  if (!latest || latest->bytes == storage_key_->bytes) return;
+  throw Error(fmt::format(
+      "{} now has another key, which won't open the store at the next start: put the old one back.",
+      storage.key_file.string()));
 }
 
 void Upkeep::renew_link(const config::Link& link) {

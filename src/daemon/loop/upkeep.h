@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "config/storage_key.h"
 #include "daemon/loop/credentials.h"
 #include "io/etcd/etcd.h"
 #include "io/link/tls_context.h"
@@ -44,6 +45,7 @@ class Upkeep {
   void run(const std::stop_token& stop);
   std::vector<std::string> look(const std::stop_token& stop);
   // These throw Error.
+  void check_storage_key(const config::Storage& storage) const;
   void renew_link(const config::Link& link);
   void renew_etcd(const config::Arbiter& arbiter, const std::stop_token& stop);
   io::EtcdReply try_out(const io::EtcdAccess& access, const std::string& key,
@@ -57,7 +59,8 @@ class Upkeep {
 
   const config::Config& config_;
   const Users users_;
-  config::Config latest_;  // that could be read. Only its link's files and its arbiter count
+  const std::optional<config::StorageKey> storage_key_;  // in use, if it came from a file
+  config::Config latest_;  // that could be read. Only its files and its arbiter count
   // Changed only under the mutex. The link's are missing at first, as its files may have changed
   // since it read them.
   Credentials in_use_;
