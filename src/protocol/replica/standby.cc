@@ -129,15 +129,15 @@ bool Standby::primary_pauses() const {
 }
 
 // A spare that lived would have paired with the primary by now, or summoned this replica. After a
-// claim it has had one turn already.
+// claim it must first start a guest.
 bool Standby::seeks_turn() const {
   if (!would_claim() || replica_.settings.pause_when_alone) return false;
   const StandbyPlace& place = session_.record().standby.value();
   if (place.is_sick && !is_on_trial_) return false;
+  const Duration half_window = place.window_ms * 1ms / 2;
   const Duration spares_turn =
-      place.is_sick || place.attempt > 1
-          ? tuning::kLeastTurn
-          : std::max<Duration>(place.window_ms * 1ms / 2, tuning::kLeastTurn) + kSummonsIsLateAfter;
+      place.is_sick ? tuning::kLeastTurn
+                    : std::max(half_window, tuning::kLeastTurn) + kSummonsIsLateAfter;
   return replica_.clocks.now > session_.epoch_began_at() + spares_turn;
 }
 
