@@ -33,7 +33,7 @@ It costs a pair without a third machine 1.5 s more of its pause. A spare that ke
 The one way out is to drop the premise, and refuse the stop. That would pass the test, and save nothing: the operator would have to use SIGKILL, which opens the same gap without any look at the primary.
 
 **What is left.** Without storage, a planned stop uses up the single failure, unless a third machine begins to join within 1.5 s, and the standby can reach its primary to hear of that.
-With storage the standby doesn't wait, since its disk keeps the state. But it doesn't even if that disk has been struck, and one fresh seed then lost the state with the primary's disk.
-That seed had two machines, so the proof covers it. With three, the standby could wait in that case too, and doesn't yet.
+A standby whose disk counts doesn't wait, since that keeps the state. One whose disk had been struck did not wait either, and a fresh seed then lost the state with the primary's disk.
+That is fixed: it now waits as if it had no storage. The test is `test_so_does_one_whose_disk_has_been_struck` in [test_pair_rule.py](../tests/system/test_pair_rule.py).
 
 **Test.** `AndOneThatDiesJustBeforeItWouldEnd` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail. Its script has two machines, and fails with 14 of 30 seeds. The first script now passes, and is kept in `stopped_beside_dead_primary`.

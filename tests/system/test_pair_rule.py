@@ -109,12 +109,22 @@ class PairRule(FaultTest):
                 time.sleep(1)
 
     def test_a_backup_that_is_asked_to_stop_keeps_the_state_while_the_spare_joins(self):
-        lab = self.start_lab(spares=1, storage="none", set="service.when_alone=pause")
+        self.stop_backup_beside_joiner(storage="none")
+
+    def test_so_does_one_whose_disk_has_been_struck(self):
+        self.stop_backup_beside_joiner(storage=None)
+
+    def stop_backup_beside_joiner(self, storage):
+        lab = self.start_lab(spares=1, storage=storage, set="service.when_alone=pause")
         with self.load_through_an_outage(lab):
             wait_steady(lab)
             before = lab.wait_warm()
             (spare,) = set(before["machines"]) - {before["primary"], before["backup"]}
             lab.fault(f"kill {spare}")
+            if storage is None:
+                time.sleep(8)  # until the spare counts no more, or it would be given the backup's place
+                lab.fault("slow-disk backup")
+                lab.wait_for("a struck disk", lambda now: now["storage"]["disks_that_count"] == [before["primary"]])
             shaper = f"tc qdisc replace dev {port(spare, LINK)} root tbf rate 1mbit burst 16k limit 64k"
             self.assert_succeeds(lab.run_on("switch", shaper.split()))
             lab.fault("restart")

@@ -145,12 +145,12 @@ bool Standby::link_is_free() const {
   return link_free_since_ && primary_answered_at_ >= *link_free_since_ + kLinkIsFreeAfter;
 }
 
-// Without storage the primary would have the only copy, so a standby that is asked to stop stays
+// Unless its disk counts the primary would have the only copy, so a standby that is asked to stop stays
 // while another machine joins.
 void Standby::ask_after_joiner() {
   if (!replica_.leaving) may_have_had_joiner_at_ = replica_.clocks.awake;
   const bool may_leave_only_copy =
-      replica_.leaving && replica_.settings.pause_when_alone && !replica_.settings.stores;
+      replica_.leaving && replica_.settings.pause_when_alone && !disk_counts();
   if (!(seeks_turn() || may_leave_only_copy) || replica_.clocks.now < next_question_) return;
   next_question_ =
       replica_.clocks.now + (replica_.leaving ? kAskAfterJoinerEvery : kAskForLinkEvery);
@@ -170,7 +170,7 @@ void Standby::on_testimony(const Testimony& testimony) {
 
 // Its last write shows only that the primary lived after the one before, so that must be recent.
 bool Standby::may_end() const {
-  const bool awaits_joiner = !replica_.settings.stores &&
+  const bool awaits_joiner = !disk_counts() &&
                              replica_.clocks.awake < may_have_had_joiner_at_ + kJoinerComesWithin;
   const Duration recent = kTouchAfterWindowEvery * 3 / 2 + 3 * session_.round_trip();
   return primary_pauses() && replica_.clocks.now < wrote_before_at_ + recent && !awaits_joiner;
