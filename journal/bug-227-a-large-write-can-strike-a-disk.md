@@ -7,4 +7,7 @@ Found by: the test of [the rule for load](load-never-costs-a-copy.md), in 1 of 7
 **Cause.** Not traced. Written bytes excuse only the lateness that has built up before them, so one sync that takes over 0.6 s is enough, however much it has to write.
 By reading, a backup whose disk holds the image up for that long can be dropped too, since its primary then sees a link that carries nothing.
 
+**Narrowed.** A large write is synced in parts. The time that the quick ones earn is now kept for a slow one, up to 0.7 s. So that may take 1.2 s, and a disk that hangs just then holds output for as long.
+[own_disk_test.cc](../src/protocol/replica/own_disk_test.cc) shows both. A sync that takes longer can't be told from one that hangs, and the first part has no such credit.
+
 **Test.** One assertion of `OneLargeWrite` in [test_heavy_writing.py](../tests/system/test_heavy_writing.py) is expected to fail.

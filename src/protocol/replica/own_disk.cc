@@ -185,13 +185,15 @@ Duration OwnDisk::time_for_writes(Duration step, uint64_t written_bytes) {
 DiskHealth OwnDisk::judge(const store::Status& status) {
   const Duration step = clocks_.awake - std::exchange(judged_at_, clocks_.awake);
   const bool has_saved = saved_.position.batch != 0;
-  const Duration excused = time_for_writes(step, status.written_bytes);
+  earned_ += time_for_writes(step, status.written_bytes);
   const bool has_moved =
       std::exchange(written_bytes_, status.written_bytes) != status.written_bytes;
   if (has_moved && !has_saved && !unsaved_.empty()) unsaved_.front().second = clocks_.awake;
   if (has_moved || status.saved_ticket == last_ticket_) moved_at_ = clocks_.awake;
   const bool is_late = (has_saved || is_awaited_) && !unsaved_.empty() &&
                        clocks_.awake > unsaved_.front().second + tuning::kDiskIsLateAfter;
+  const Duration excused = std::min(earned_, is_late ? step + lateness_ : step);
+  earned_ = std::min(earned_ - excused, tuning::kMostTimeKeptForSync);
   lateness_ =
       std::clamp(lateness_ + (is_late ? step - excused : -step / tuning::kDiskIsForgivenAtOneIn),
                  Duration{}, tuning::kDiskIsSlowAfter);

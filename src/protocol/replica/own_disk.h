@@ -94,7 +94,8 @@ class OwnDisk {
   Time moved_at_{};  // by the awake clock: when that last rose, or there was nothing to write
   bool insists_ = false;
   Duration lateness_{};
-  Time judged_at_{};  // by the awake clock
+  Duration earned_{};  // by its writes, and not yet used
+  Time judged_at_{};   // by the awake clock
   bool is_slow_ = false;
   uint64_t logged_batch_ = 0;
   uint64_t logged_bytes_ = 0;

@@ -145,8 +145,8 @@ bool Standby::link_is_free() const {
   return link_free_since_ && primary_answered_at_ >= *link_free_since_ + kLinkIsFreeAfter;
 }
 
-// Unless its disk counts the primary would have the only copy, so a standby that is asked to stop stays
-// while another machine joins.
+// Unless its disk counts the primary would have the only copy, so a standby that is asked to stop
+// stays while another machine joins.
 void Standby::ask_after_joiner() {
   if (!replica_.leaving) may_have_had_joiner_at_ = replica_.clocks.awake;
   const bool may_leave_only_copy =
@@ -170,8 +170,8 @@ void Standby::on_testimony(const Testimony& testimony) {
 
 // Its last write shows only that the primary lived after the one before, so that must be recent.
 bool Standby::may_end() const {
-  const bool awaits_joiner = !disk_counts() &&
-                             replica_.clocks.awake < may_have_had_joiner_at_ + kJoinerComesWithin;
+  const bool awaits_joiner =
+      !disk_counts() && replica_.clocks.awake < may_have_had_joiner_at_ + kJoinerComesWithin;
   const Duration recent = kTouchAfterWindowEvery * 3 / 2 + 3 * session_.round_trip();
   return primary_pauses() && replica_.clocks.now < wrote_before_at_ + recent && !awaits_joiner;
 }
