@@ -7,6 +7,7 @@
 #include <random>
 
 #include "protocol/checkpoint/test_pair.h"
+#include "support/known_bug.h"
 
 namespace abreast::checkpoint {
 namespace {
@@ -109,6 +110,17 @@ TEST_F(WarmSpare, AndIsSentThemAsItJoinsIfItWasNot) {
   EXPECT_TRUE(checkpoint());
   backup.shadow_log().retire(0);
   join(backup);
+}
+
+TEST_F(WarmSpare, StaysWarmThroughAJoinThatFails) {
+  drive(*feed, 200ms);
+  feed.reset();
+  link.emplace(spare);
+  ImageSender resync({primary, link->near, WorkerPool::alone(), kEpoch}, PageHashKey{3},
+                     kHistory + 2, false);
+  ASSERT_TRUE(spare.warm_copy());
+  drive(resync, 5ms);
+  support::known_bug(700, [&] { EXPECT_TRUE(spare.warm_copy()); });
 }
 
 // Words that were there before are not to be added to, whatever the new ones are.
