@@ -8,6 +8,6 @@ With a small guest and the primary's link at 10 Mbit/s, the second join took 0.4
 **Cause.** A resync voids the copy's version as it begins, and a joiner that fails becomes a new spare, with a new guest.
 
 **A fix to try.** Keep the version until the first install, and have the spare name the pages that the failed join changed or cleared, as a standby does. The sender already takes such a list.
-The spare must then keep its guest, and with it a store that is in the middle of a log, which `Recovery` would open anew. That part needs care, and nothing was built.
+The spare must then keep its guest, and turn to the claimant without opening its store anew. A first version of that passed this test and 1,000 seeds with three machines. It is not in the product, since it has had no verifying lab.
 
 **Test.** `StaysWarmThroughAJoinThatFails` in [feed_sender_test.cc](../src/protocol/checkpoint/feed_sender_test.cc) is expected to fail.
