@@ -60,7 +60,8 @@ class Churn(VolumeTest):
         self.assertEqual(self.lab.wait_new_epoch(before)["primary"], before["backup"])
         with self.known_bug(226), self.answers_in_time(2):
             self.lab.restart(60)
-        self.assertEqual(self.lab.wait_protected(60)["backup"], before["primary"])
+        self.assertEqual(self.lab.status()["backup"], before["primary"])
+        self.lab.wait_protected(60)
         self.ask(0)
 
     def test_a_link_that_fails_under_it_still_keeps_the_bound(self):
