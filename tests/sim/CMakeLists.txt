@@ -7,7 +7,7 @@ target_link_libraries(simulator PUBLIC replica memory store)
 add_executable(abreast-sim main.cc)
 target_link_libraries(abreast-sim PRIVATE simulator CLI11::CLI11)
 abreast_test(simulator_test SOURCES ends_test.cc replays_test.cc script_test.cc scripted_test.cc
-  USES simulator SHARDS 16)
+  USES simulator SHARDS 48)
 target_compile_definitions(simulator_test PRIVATE SCRIPTS="${CMAKE_CURRENT_SOURCE_DIR}/scripts")
 
 # Simulations have no real deadlines, and their many threads would starve the tests that do.
