@@ -33,7 +33,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 26 | [`restore-record --revive` overwrote a living pair](bug-26-restore-record-overwrote-a-living-pair.md) | fixed |
 | 27 | [A backup took over after a rollback without asking its primary](bug-27-a-backup-took-over-after-a-rollback-without-asking-its-primary.md) | fixed |
 | 28 | [A dropped backup hid a rollback](bug-28-a-dropped-backup-hid-a-rollback.md) | fixed |
-| 29 | [A copy of a lone primary served its old state](bug-29-a-copy-of-a-lone-primary-served-its-old-state.md) | fixed |
+| 29 | [A copy of a lone primary served its old state](bug-29-a-copy-of-a-lone-primary-served-its-old-state.md) | **open**, wholly or in part |
 | 30 | [lwIP's functions took the place of a server's own](bug-30-lwip-took-the-servers-names.md) | fixed |
 | 31 | [Unmapping addresses that were unmapped already wiped a file](bug-31-munmap-wiped-a-file.md) | fixed |
 | 32 | [A server that was built for AVX-512 gave wrong sums](bug-32-avx-512-registers-were-spoilt.md) | fixed |
@@ -180,7 +180,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 152 | [A backup whose link port failed after a pause took over from a sound primary](a-pair-outranks-a-lone-replica.md#the-problem) | fixed, with a warm spare |
 | 153 | [etcd gave its status only to root, and a restoration went unnoticed](bug-153-etcd-gave-its-status-only-to-root.md) | fixed |
 | 154, 155 | [A dying primary was copied over its twin, and a failing twin counted as protection](bug-154-a-dying-primary-was-copied-over-its-twin.md) | **open**, wholly or in part |
-| 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | fixed |
+| 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | **open**, wholly or in part |
 | 169 | [Debian's kernel refused the fault log to the packaged service](bug-169-debians-kernel-refused-the-fault-log.md) | fixed |
 | 156 | [A server's `fsync` succeeded and saved nothing](a-redo-log-of-the-shadow.md) | fixed |
 | 157 | [A server that only queried an SQLite file never saw a change](one-owner-for-each-path.md#the-problem) | fixed |
@@ -196,7 +196,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 218 | [A standby whose guest was stopped gives that guest up](bug-218-a-stopped-standby-gives-up-its-guest.md) | fixed |
 | 213 | [With storage, a server stands still at half of a machine](bug-213-a-storing-server-stands-still-at-half-a-machine.md) | **open**, wholly or in part |
 | 210 | [No disk could serve once etcd had lost the record](bug-210-no-disk-could-serve-once-etcd-had-lost-the-record.md) | fixed |
-| 211 | [A disk that has lost its last writes can serve](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md) | fixed |
+| 211 | [A disk that has lost its last writes can serve](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md) | **open**, wholly or in part |
 | 215 | [A forged SYN can end a connection after a failure](bug-215-a-forged-syn-can-end-a-connection-after-a-failure.md) | **open**, wholly or in part |
 | 216 | [One client that loses packets costs a sound backup](bug-216-a-lossy-client-costs-the-backup.md) | fixed |
 | 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | fixed |
@@ -312,16 +312,16 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 683 | [Some refused calls were not named](bug-683-some-refusals-went-unnamed.md) | fixed |
 | 740 | [A revoked certificate's links stayed up](bug-740-a-revoked-certificates-links-stayed-up.md) | fixed |
 | 741 | [A lock on one of the machine's files excludes no other program](bug-741-locks-on-the-machines-files-exclude-nobody.md) | **open**, wholly or in part |
-| 742 | [A sealed vDSO went unnoticed](bug-742-a-sealed-vdso-went-unnoticed.md) | fixed |
+| 742 | [A sealed vDSO went unnoticed](bug-742-a-sealed-vdso-went-unnoticed.md) | **open**, wholly or in part |
 | 743 | [The process that parses strangers' frames could become root](bug-743-the-parser-of-frames-could-become-root.md) | **open**, wholly or in part |
 | 752 | [In a fleet, a replica whose guest had died took the warm spare's place](bug-752-a-crashed-replica-took-the-warm-spares-place.md) | fixed |
 | 776 | [An earlier build's store could not be run](bug-776-an-earlier-builds-store-could-not-be-run.md) | fixed |
 | 777 | [Renamed machines could not be revived](bug-777-renamed-machines-could-not-be-revived.md) | fixed |
 | 778 | [An old order to stop was obeyed again](bug-778-an-old-order-to-stop-was-obeyed-again.md) | fixed |
 | 640 | [A fork after a deploy ended both replicas](bug-640-a-fork-after-a-deploy-ended-both-replicas.md) | fixed |
-| 641 | [A build that died of its first request was kept](bug-641-a-build-that-died-of-its-first-request-was-kept.md) | fixed |
+| 641 | [A build that died of its first request was kept](bug-641-a-build-that-died-of-its-first-request-was-kept.md) | **open**, wholly or in part |
 | 642 | [A deployed flaw had no way back](bug-642-a-deployed-flaw-had-no-way-back.md) | fixed |
-| 643 | [A reload ended the server](bug-643-a-reload-ended-the-server.md) | fixed |
+| 643 | [A reload ended the server](bug-643-a-reload-ended-the-server.md) | **open**, wholly or in part |
 | 644 | [A key with a passphrase crashed every replica](bug-644-a-key-with-a-passphrase-crashed-every-replica.md) | fixed |
 | 645 | [A deploy renumbered files](bug-645-a-deploy-renumbered-files.md) | fixed |
 | 646 | [A failed restart claimed success](bug-646-a-failed-restart-claimed-success.md) | fixed |
@@ -354,3 +354,25 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 604 | [The main load has no slack for a crowded host](bug-604-the-main-load-has-no-slack-for-a-crowded-host.md) | **open**, wholly or in part |
 | 606 | [Timeouts that can't keep the bound are accepted](bug-606-timeouts-that-miss-the-bound-are-accepted.md) | **open**, wholly or in part |
 | 831 | [Overlapping SACK blocks were read in two ways](bug-831-overlapping-sack-blocks-were-read-two-ways.md) | fixed |
+| 700 | [A failed join costs a spare its warmth](bug-700-a-failed-join-costs-a-spare-its-warmth.md) | **open**, wholly or in part |
+| 753 | [One spare warms two pairs of one host](bug-753-one-spare-warms-two-pairs-of-one-host.md) | **open**, wholly or in part |
+| 760 | [Four distant downloads kept every joiner out](bug-760-downloads-kept-every-joiner-out.md) | fixed |
+| 761 | [A deploy slowed a distant download a hundredfold](bug-761-a-deploy-crippled-downloads.md) | fixed |
+| 762 | [A reload ended a Go server](bug-762-a-reload-ended-a-go-server.md) | fixed |
+| 763 | [A relay in Go dropped every client](bug-763-a-go-relay-dropped-every-client.md) | fixed |
+| 764 | [Downloads with wide buffers stalled every client](bug-764-wide-buffers-stalled-every-client.md) | fixed |
+| 775 | [Create started empty beside waiting disks](bug-775-create-started-empty-beside-waiting-disks.md) | fixed |
+| 779 | [Arguments in brackets were split](bug-779-arguments-in-brackets-were-split.md) | fixed |
+| 780 | [Create ignored its own store](bug-780-create-ignored-its-own-store.md) | fixed |
+| 781 | [The link's certificates expire in silence](bug-781-certificates-expire-in-silence.md) | **open**, wholly or in part |
+| 782 | [A store that had been removed went on counting](bug-782-a-removed-store-went-on-counting.md) | fixed |
+| 783 | [A replaced storage key went unnoticed until the next start](bug-783-a-replaced-key-went-unnoticed.md) | fixed |
+| 784 | [An interrupted `save` or `restore` left its image behind](bug-784-interrupted-commands-left-images.md) | fixed |
+| 785 | [`init` gave an added machine no storage, or another key](bug-785-init-gave-a-machine-another-key.md) | fixed |
+| 786 | [The key could not be changed on two machines that pause when alone](bug-786-the-key-could-not-be-changed-with-pause.md) | fixed |
+| 787 | [A second create replaced a living service](bug-787-a-second-create-replaced-a-living-service.md) | fixed |
+| 811 | [Two machines without storage give up the last disk](bug-811-two-machines-without-storage-give-up-the-last-disk.md) | **open**, wholly or in part |
+| 812 | [A silent spare and a struck disk kept the service down](bug-812-a-silent-spare-and-a-struck-disk-kept-the-service-down.md) | fixed |
+| 821 | [Every cut stalled a guest with many page tables](bug-821-every-cut-stalled-a-sparse-guest.md) | fixed |
+| 823 | [A slow handler passed the rehearsal](bug-823-a-slow-handler-passed-the-rehearsal.md) | fixed |
+| 824 | [A restart with a missing program ended the service](bug-824-a-restart-with-a-missing-program-ended-the-service.md) | **open**, wholly or in part |

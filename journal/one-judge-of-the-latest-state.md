@@ -23,3 +23,6 @@ A recovery waits for the word of each machine of the record, since that may have
 
 It goes on looking and trying, and a disk that answers late is heeded from then on. Safety doesn't rest on these times: the other disk still serves only if it is listed, and has all that its machine told etcd.
 A dead disk is then the same as a wiped one, and so has [that limit](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md).
+
+**Power cuts with failed syncs.** 54 cuts with the input log, among 17 failed syncs, gave no wrong answer and no reset. But 6,796 requests went unanswered, and one connection was silent for 90 s.
+That may be the clients' own backoff. **It was not traced,** and no capture was taken. Two more runs ended without a verdict, when the injected fault made ext4 read-only.

@@ -21,7 +21,7 @@ One test turned out to rest on that: on three or six cores a join fitted within 
 | Both `Hogs` tests, which began as that one failed | **Unexplained.** No reason was kept. To force it, the old programs ran `FiftyPairs` and then both on six crowded cores. The first failed, and both passed. Both read the replicas' `smaps_rollup` under a timed load, but that is a guess. |
 | `test_cores`, a SIGSEGV after a takeover, at `94e9f9b8` | That tree had [bug 330](bug-330-the-scavenger-punched-out-its-own-stack.md), which shows just so. There is no stack, so that is not proved. |
 | `test_archives`, a disk struck as slow | [Bug 227](bug-227-a-large-write-can-strike-a-disk.md)'s kind. Not repeated. |
-| `ALongUploadGetsAScaledWindow`, at `94e9f9b8` | By reading, an upload then had to bring four windows within one period, of about five round trips, or its count began again. A leaky bucket has replaced that. 100 runs passed. The old code was not run again. |
+| `ALongUploadGetsAScaledWindow`, at `94e9f9b8` | By reading, an upload then had to bring four windows within one period, of about five round trips, or its count began again. A leaky bucket has replaced that. No failure showed in 100 runs. The old code was not run again. |
 | Twenty switchovers, with a stall of 2,054 ms. A thin line, with 0.5% too many bytes | **Unexplained,** and not yet forced. The host was stealing up to 48%. |
 
 **A lead.** On those six cores `FiftyPairs` failed in another way: etcd answered too late for all of 180 s. A replica that wants a lease asks every 60 ms while it has no answer, so fifty of them may keep a slow etcd slow.
@@ -33,5 +33,8 @@ One test turned out to rest on that: on three or six cores a join fitted within 
 | The packet fuzzer | [Bug 831](bug-831-overlapping-sack-blocks-were-read-two-ways.md). |
 | Every guest, under the address sanitizer | The new stack canary read a fifth key from an array of four. |
 | `test_verifying_catches_a_core_whose_writes_are_missed` | The fix of bug 168 repaired the bug that the test plants. |
+| One test each in `test_late_disks`, `test_old_states` and `test_bad_input` | They expected a log line, a kept record without a checksum, and a refusal, which the fixes of bugs 323, 629 and 651 had changed. |
+| `ClientsThatNeverReadSlowNobodyElse`, in a later run under the address sanitizer, beside builds and labs | **Unexplained.** A download took 53 round trips, where 20 are allowed. It then failed 3 of 200 runs, with up to 258. The plain build passed all of 1,160, and the sanitized one all of 500 once bugs 760 and 764 were fixed. Crowding one core did not force it. |
 
 One shard of the simulator's scripts, under the thread sanitizer, kept the machine waiting for minutes, and was ended by hand since the run had failed already. There are now 48 shards.
+For the same reason its last 677 system tests were run apart, on 24 cores.
