@@ -49,6 +49,7 @@ class CrashTrialTest : public testing::Test {
       if (const auto packets = trial_.next_packets(++batch_))
         given.insert(given.end(), packets->begin(), packets->end());
     }
+    EXPECT_FALSE(trial_.next_packets(batch_ + 1));
     return given;
   }
   void outlive(const UnsavedPackets& turn) {
