@@ -7,6 +7,6 @@ Found by: a review of [the new trial](a-crash-is-tried-by-splitting-its-input.md
 **Cause.** Only crashes with no input count against a state.
 
 **Open.** To count convictions was the old rule, and that is [bug 610](bug-610-a-repeated-crash-wipes-a-sound-state.md), which loses data. Abreast doesn't read requests. So this state looks just like a sound one whose only active clients repeat one bad request, from however many addresses.
-Any rule that restarts the first wipes the second. `abreast restart` mends it at once, and `crashing_connections_total` shows it.
+Any rule that restarts the first wipes the second. `abreast restart` mends it at once, and from the third reset on the status's note says so.
 
 **Test.** `AndOnOneThatEveryRequestCrashes` in [crash_trial_test.cc](../src/protocol/replica/crash_trial_test.cc) is expected to fail.

@@ -104,6 +104,7 @@ class Crashes(FaultTest):
             culprit.sendall(CRASH)
             self.assertRaises(ConnectionResetError, culprit.recv, 4096)
         self.assertEqual(count(), 6)
+        lab.wait_for("the advice", lambda now: "`abreast restart`" in now["machines"][now["primary"]]["note"], 20)
 
     def test_a_client_whose_handshake_crashes_the_server_is_reset(self):
         lab, count = self.start_counter()

@@ -24,6 +24,8 @@ constexpr Duration kFirstBackoff = 250ms;
 constexpr Duration kLongestBackoff = 30s;
 constexpr int kCrashesOfHopelessState = 3;
 
+constexpr int kConvictionsThatCastDoubt = 3;
+constexpr Duration kConvictionIsRecentFor = 5min;
 constexpr int kCrashesBeforeBar = 3;
 constexpr Duration kCrashesCountFor = 1h;
 constexpr Duration kFirstBar = 1min;  // it doubles with each further crash
@@ -283,6 +285,9 @@ void CrashTrial::convict(UnsavedPackets packets) {
   turns_.push_front({with_only(wire::kAck, {packets.back()}), true});
   turns_.push_front({with_only(wire::kRst, packets), true});
   ++connections_reset_;
+  if (clocks_.now > std::exchange(convicted_at_, clocks_.now) + kConvictionIsRecentFor)
+    convictions_in_a_row_ = 0;
+  ++convictions_in_a_row_;
 
   std::erase_if(offenders_, [&](const auto& each) {
     return clocks_.now > each.second.last_at + kCrashesCountFor;
@@ -308,6 +313,14 @@ void CrashTrial::soften(const UnsavedPackets& sentence) {
   if (sentence.front().segment().has(wire::kRst))
     softer.insert(softer.end(), sentence.begin(), sentence.end());
   turns_.push_front({std::move(softer), true});
+}
+
+// Clients that are barred can't show that it still crashes.
+bool CrashTrial::keeps_convicting() const {
+  const auto is_barred = [&](const auto& each) { return bars({each.first}); };
+  return (convictions_in_a_row_ >= kConvictionsThatCastDoubt &&
+          clocks_.now < convicted_at_ + kConvictionIsRecentFor) ||
+         std::ranges::any_of(offenders_, is_barred);
 }
 
 bool CrashTrial::bars(wire::Ipv4Address client) const {

@@ -78,6 +78,8 @@ class CrashTrial {
   bool is_too_soon_to_save(const wire::Consumed& consumed, int64_t stamp_ns) const;
   // New connections from a client that keeps crashing the server are ignored for a while.
   bool bars(wire::Ipv4Address client) const;
+  // So many have lately been reset that the fault may be the state's. Only an operator can tell.
+  bool keeps_convicting() const;
 
   uint64_t recoveries() const { return recoveries_; }
   uint64_t connections_reset() const { return connections_reset_; }
@@ -130,7 +132,9 @@ class CrashTrial {
   bool could_wake_ = false;  // this guest, after its last batch
   Time died_at_{};
   Duration backoff_{};
-  int crashes_by_itself_ = 0;  // in a row
+  int crashes_by_itself_ = 0;     // in a row
+  int convictions_in_a_row_ = 0;  // each soon after the last
+  Time convicted_at_{};
   uint64_t recoveries_ = 0;
   uint64_t connections_reset_ = 0;
 };

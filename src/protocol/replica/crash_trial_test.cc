@@ -250,6 +250,7 @@ TEST_F(CrashTrialTest, AndOnOneThatEveryRequestCrashes) {
     feed(port);
     die();
     run({port});
+    EXPECT_EQ(trial_.keeps_convicting(), port >= 3);
   }
   support::known_bug(791, [&] { EXPECT_TRUE(trial_.state_cannot_go_on()); });
 }

@@ -448,6 +448,12 @@ Status Node::status() const {
     status.serving = status.is_protected = false;
     status.note = "The server has died. Clients wait while its last input is tried again.";
   }
+  if (status.serving && status.obstacle == Obstacle::kNone &&
+      replica_.crash_trial.keeps_convicting()) {
+    status.note =
+        "Requests keep crashing the server, so their clients are reset, and then barred. If sound "
+        "requests do that, its state is spoilt: `abreast restart` starts it anew on its files.";
+  }
   if (replica_.leaving && !status.is_protected) status.note = kWaitingToLeave;
   if (replica_.canvass.lacks_proof()) status.note = note_on_gap();
   if (replica_.session && replica_.session->trust() != ArbiterSession::Trust::kSound) {
