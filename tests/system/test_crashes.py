@@ -171,5 +171,6 @@ class Crashes(FaultTest):
         time.sleep(2)
         client.sendall(b"next(numbers)")
         answers = [client.recv(4096) for _ in select.select([client], [], [], 5)[0]]
+        self.assertIn(answers, ([], [b"2"]))
         with self.known_bug(82):
             self.assertEqual(answers, [b"2"])
