@@ -54,7 +54,8 @@ void EchoGuest::run() {
                                                      .setbacks = setbacks,
                                                      .lacks_file = lacks_file,
                                                      .batch = batch.number,
-                                                     .next_timer_ns = next_timer_ns})}));
+                                                     .next_timer_ns = next_timer_ns,
+                                                     .may_hang_unseen = may_hang_unseen})}));
     parked = (batch.flags & wire::Batch::kCut) != 0;
     if (parked) setbacks = 0;
     if (parked) outbox.push_back(joined({bytes_of(wire::Parked{})}));

@@ -73,6 +73,7 @@ class ScriptedEnvironment : public replica::Environment {
   int guests_started = 0;
   int shadows_discarded = 0;
   std::string logged;
+  size_t stale_bytes = 0;  // until the next install
   bool installing = false;
   std::optional<std::string> failure;  // the process has ended
 
@@ -126,8 +127,12 @@ class ScriptedEnvironment : public replica::Environment {
   void start_receiving_beside_guest(uint64_t epoch) override { start_receiving_image(epoch); }
   void review_image() override {}
   void set_twin_rests(bool /*rests*/) override {}
-  void install_image() override { installing = true; }
-  size_t stale_image_bytes() override { return 0; }
+  void install_image() override {
+    installing = true;
+    stale_bytes = 0;
+  }
+  void keep_image_aside() override { shadow_.reset(); }
+  size_t stale_image_bytes() override { return stale_bytes; }
   void discard_shadow() override { ++shadows_discarded; }
   void expect_warm_joiner(bool /*expects*/) override {}
   void reverse_image(uint64_t /*epoch*/) override {}

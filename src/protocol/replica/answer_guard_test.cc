@@ -2,6 +2,7 @@
 #include "protocol/replica/answer_guard.h"
 
 #include "protocol/replica/runaway_guard.h"
+#include "support/known_bug.h"
 #include "support/pair_fixture.h"
 
 namespace abreast::replica {
@@ -162,6 +163,34 @@ TEST_F(GuestAtWork, IsNotStuckAtACutAndStaysHeldThere) {
   guard.advance(0, 400ms);
   EXPECT_GT(guard.idle_for(), settings.guest_timeout);
   EXPECT_EQ(a().guest().cut_guard.runaway_threads, 0);
+}
+
+using Drift = support::PairFixture;
+
+TEST_F(Drift, IsAnObstacleForAsLongAsTheTwinsWaitForDifferentThings) {
+  a().guest().may_hang_unseen = 5;
+  b().guest().may_hang_unseen = 6;
+  b().stale_bytes = 1 << 30;
+  pair.run(1s);
+  EXPECT_EQ(a().status().obstacle, Obstacle::kTwinHasDrifted);
+  a().guest().may_hang_unseen = 6;
+  pair.run(300ms);
+  EXPECT_EQ(b().stale_bytes, 0U);
+  EXPECT_TRUE(a().status().is_protected);
+}
+
+TEST_F(Drift, OfAJobsTimerCostsNoFailover) {
+  a().guest().may_hang_unseen = 5;
+  b().guest().may_hang_unseen = 6;
+  for (const uint8_t threads : {1, 0}) {
+    a().guest().runaway_threads = b().guest().runaway_threads = threads;
+    pair.run(1s);
+  }
+  a().guest().runaway_threads = 1;
+  pair.run(200ms);
+  a().node().request_checkpoint(Overwrite::kIfTwinsDiffer);
+  pair.run(800ms);
+  support::known_bug(794, [&] { EXPECT_EQ(pair.arbiter.record().epoch, 1U); });
 }
 
 class Setback : public support::PairFixture {
