@@ -376,3 +376,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 821 | [Every cut stalled a guest with many page tables](bug-821-every-cut-stalled-a-sparse-guest.md) | fixed |
 | 823 | [A slow handler passed the rehearsal](bug-823-a-slow-handler-passed-the-rehearsal.md) | fixed |
 | 824 | [A restart with a missing program ended the service](bug-824-a-restart-with-a-missing-program-ended-the-service.md) | **open**, wholly or in part |
+| 794 | [A periodic job still fails over](bug-794-a-periodic-job-still-fails-over.md) | **open**, wholly or in part |
