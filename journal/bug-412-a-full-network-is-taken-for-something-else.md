@@ -13,3 +13,5 @@ Found by: three of 14,000 fresh overloads. Nothing was lost in any.
 The reverse has shown once, in `full_network_misnamed/stopped_backup`: a backup that is destroyed while it is sick is put out because "the network is full". Its cause was not found.
 
 **Test.** `AFullNetworkIsTakenForNothingElse` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+
+A later seed of the gate showed one more wrong reason, as the queues drained: "the primary's network was losing frames". Its script is `lost_frames.script`. It gives that reason with 1 seed of 300, and with none on `bcbca326`. Four give the detour's on both.

@@ -377,3 +377,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 823 | [A slow handler passed the rehearsal](bug-823-a-slow-handler-passed-the-rehearsal.md) | fixed |
 | 824 | [A restart with a missing program ended the service](bug-824-a-restart-with-a-missing-program-ended-the-service.md) | **open**, wholly or in part |
 | 794 | [A periodic job still fails over](bug-794-a-periodic-job-still-fails-over.md) | **open**, wholly or in part |
+| 832 | [A client is left waiting after a run of crashes](bug-832-a-client-is-left-waiting-after-a-run-of-crashes.md) | **open**, wholly or in part |

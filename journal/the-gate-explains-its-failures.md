@@ -36,5 +36,7 @@ One test turned out to rest on that: on three or six cores a join fitted within 
 | One test each in `test_late_disks`, `test_old_states` and `test_bad_input` | They expected a log line, a kept record without a checksum, and a refusal, which the fixes of bugs 323, 629 and 651 had changed. |
 | `ClientsThatNeverReadSlowNobodyElse`, in a later run under the address sanitizer, beside builds and labs | **Unexplained.** A download took 53 round trips, where 20 are allowed. It then failed 3 of 200 runs, with up to 258. The plain build passed all of 1,160, and the sanitized one all of 500 once bugs 760 and 764 were fixed. Crowding one core did not force it. |
 
+Before the runs, three of the gate's seeds failed, and their scripts are kept: bugs 830, 832 and 412.
+
 One shard of the simulator's scripts, under the thread sanitizer, kept the machine waiting for minutes, and was ended by hand since the run had failed already. There are now 48 shards.
 For the same reason its last 677 system tests were run apart, on 24 cores.

@@ -64,6 +64,12 @@ TEST(Scripted, APrimaryThatIsSixTimesSlowerGoesInTime) {
   support::known_bug(830, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, ClientsFinishSoonAfterARunOfCrashes) {
+  const std::string failure = failure_of("client_backs_off_through_crashes",
+                                         "recovery: it was never so that the clients had finished");
+  support::known_bug(832, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, OutputIsNotHeldForASecondBehindAVeryThinLink) { expect_to_pass("thin_link"); }
 
 TEST(Scripted, ATakeoverAsTheQueuesDrainLosesOnlyTheTimeThatItsLastStampWaited) {
