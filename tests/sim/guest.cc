@@ -304,6 +304,12 @@ bool Guest::wake_writer(Connection& connection) {
   world_.count("writers that hung");
   world_.trace("{} guest: the writer for port {} hangs", name_, connection.tuple.client_port);
   connection.has_hung = true;
+  if (world_.scenario.writers == Writers::kOneHangsWithoutArbiter) {
+    for (int& cuts : world_.arbiter_cuts) {
+      ++cuts;
+      world_.scheduler.after(850ms, [&cuts] { --cuts; });
+    }
+  }
   return false;
 }
 

@@ -196,6 +196,8 @@ void Controller::follow_delays(const Readings& readings) {
   if (twin_takes > std::max(readings.backup_lag, guest_timeout()) &&
       !settings_.alone_when_overloaded)
     loaded_at_ = now_;
+  // To drop it for that wait would lose its twin as surely as the checkpoint would.
+  if (readings.backup_suspects_primary) loaded_at_ = now_;
   unexplained_delay_ = std::min(replication_delay_, now_ - loaded_at_);
   if (own_delay_ + replication_delay_ > settings_.lag_limit) lagged_at_ = now_;
   if (!readings.lease_has_lapsed) leased_at_ = now_;

@@ -69,8 +69,9 @@ struct Readings {
   Duration guest_busy{};
   std::optional<Duration> guest_ran;  // for how long it has had a processor
   std::optional<Duration> backups_guest_busy;
-  bool backup_only_waits = false;  // in periodic mode
-  bool backup_installs = false;    // its guest is then idle, however slow it would be
+  bool backup_only_waits = false;        // in periodic mode
+  bool backup_suspects_primary = false;  // and so holds a checkpoint back: see AnswerGuard
+  bool backup_installs = false;          // its guest is then idle, however slow it would be
   uint64_t packets = 0;
   uint64_t answers = 0;                  // each to another client than the one before
   std::optional<uint64_t> write_faults;  // while the guest's writes are tracked
@@ -148,6 +149,9 @@ class Controller {
   // what its twin has done sooner counts against it only from then on.
   Duration guest_off_work_for() const { return now_ - guest_worked_at_; }
   bool guest_is_saturated() const { return guest_busy_.per_second() > tuning::kSaturated; }
+  bool guest_has_processor() const {
+    return tuning::kMostlyStoppedAtOneIn * guest_just_ran_.per_second() > 1;
+  }
   bool primary_must_step_down() const;
   // Output waits for a checkpoint because the primary's own copying gets no processor.
   bool copier_is_starved() const;

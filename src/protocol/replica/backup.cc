@@ -19,7 +19,8 @@ Backup::Backup(Replica& replica)
       comparator_(replica.inherited_link ? *replica.comparator
                                          : replica.comparator.emplace(
                                                replica.outflow, replica.settings.max_connections)),
-      installer_(replica.environment, replica.environment, guest_, replica.inherited_link ? 1 : 0),
+      installer_(replica.environment, replica.environment, guest_, replica.answer_guard,
+                 replica.inherited_link ? 1 : 0),
       heard_at_(replica.clocks.awake) {
   replica.egress.silence();
   replica.outflow.direct_to(*this);
@@ -310,13 +311,18 @@ void Backup::meet_cut(const Cut& cut) {
   const bool is_same_release = cut.release == replica_.environment.guest_release().id;
   const bool may_pass = is_same_release && may_keep_aside(cut);
   if (!may_pass && !installer_.is_whole()) return;
-  if (is_same_release ? holds_checkpoint(cut) : !take_up_release(cut.release)) return;
+  using Reason = Installer::Reason;
+  const Reason reason = installer_.confirmed() == 0 ? Reason::kJoins
+                        : is_same_release           ? Reason::kPrimaryFaresNoWorse
+                                                    : Reason::kDeploy;
+  if (reason == Reason::kPrimaryFaresNoWorse && holds_checkpoint(cut, !may_pass)) return;
+  if (!is_same_release && !take_up_release(cut.release)) return;
   keeps_drift_ = may_pass && replica_.environment.stale_image_bytes() > tuning::kMaxStaleBytes;
   if (may_pass) return pass(cut);
   // The table that a joiner has been given may show what has never left.
   if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut.batch);
   releaser_.set_mode(cut.twin_rests != 0 ? Mode::kPeriodic : replica_.settings.mode);
-  installer_.install([&] {
+  installer_.install(reason, [&] {
     releaser_.adopt_resets();
     replica_.disk.describe(replica_.session->record(), cut, guest_);
   });

@@ -64,7 +64,7 @@ class Backup : public Role, private lockstep::Outlet {
   void on_heartbeat(const Heartbeat& heartbeat);
   void advance_checkpoints();
   void meet_cut(const Cut& cut);
-  bool holds_checkpoint(const Cut& cut);
+  bool holds_checkpoint(const Cut& cut, bool overwrites);
   bool may_keep_aside(const Cut& cut) const;
   bool undoes_drift(const Cut& cut) const;
   void pass(const Cut& cut);

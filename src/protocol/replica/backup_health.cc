@@ -66,13 +66,15 @@ void Backup::listen_for_primarys_machine() {
   send(Knock{});
 }
 
-// A joiner has no state to prefer. A twin that doesn't run, as in periodic mode, has had no
-// setback.
-bool Backup::holds_checkpoint(const Cut& cut) {
-  if (installer_.confirmed() == 0) return false;
-  AnswerGuard::Signs signs{.primarys_setbacks = cut.setbacks,
+// A twin that doesn't run, as in periodic mode, has had no setback.
+bool Backup::holds_checkpoint(const Cut& cut, bool overwrites) {
+  const bool has_runaway = cut.is_in_doubt != 0 && heartbeat_.sound_batch < cut.batch &&
+                           cut.runaway_threads > consumed_.runaway_threads;
+  AnswerGuard::Signs signs{.batch = cut.batch,
+                           .primarys_setbacks = cut.setbacks,
                            .twins_setbacks = consumed_.setbacks,
                            .twin_runs = guest_runs(),
+                           .primary_has_runaway = overwrites && has_runaway,
                            .primary_is_at_work = heartbeat_.guest_is_at_work != 0};
   if ((cut.has_inner_waits != 0 || consumed_.has_inner_waits != 0) &&
       cut.has_paused_call <= consumed_.has_paused_call)

@@ -68,6 +68,7 @@ struct Heartbeat {
   uint16_t throttles_feed = 0;
   uint16_t join_still_ms = 0;     // see JoinWatch
   uint32_t guest_is_at_work = 0;  // see Controller::guest_off_work_for()
+  uint64_t sound_batch = 0;       // see RunawayGuard
   // The health section.
   GatewayNews gateway;
   DeliveryNews delivery;
@@ -120,7 +121,8 @@ struct Cut {
   uint64_t may_be_dying = 0;    // so no disk is to have it in place of an earlier one
   uint64_t may_stay_aside = 0;  // the primary knows of no reason to install it
   uint64_t release = 0;         // the id of the one whose image it is
-  uint64_t is_out_of_step = 0;  // the twins' timers may be: see RunawayGuard
+  uint32_t is_out_of_step = 0;  // the twins' timers may be: see RunawayGuard
+  uint32_t is_in_doubt = 0;     // likewise
 };
 
 // Some of its table of connections, ahead of the first cut. It has released all that is in there.

@@ -124,6 +124,7 @@ Time Primary::send_heartbeat() {
        .throttles_feed = controller_.throttles_feed(),
        .join_still_ms = checkpointer_ ? checkpointer_->join_still_ms() : uint16_t{0},
        .guest_is_at_work = controller_.guest_off_work_for() < tuning::kAveragingTime,
+       .sound_batch = runaway_guard_.sound_batch(),
        .gateway = replica_.health.gateway_probe.news(
            peer_->latest_queueing(), peer_->round_trip().queueing() >= tuning::kCongestedAt),
        .delivery = {.detoured_frames_left = peer_->detoured_frames_left(),
@@ -404,6 +405,7 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   foresee_crash(consumed.handles_fault != 0);
   if (input_log_.is_on()) log_batch(consumed);
   suspicion_.on_guest_consumed(consumed);
+  if (consumed.setbacks != 0) replica_.answer_guard.on_own_setback();
   runaway_guard_.primary_consumed(consumed, batcher_.guest_resumed_at());
   if (consumed.batch >= last_cut_.batch) runaway_guard_.set_twin_rests(twin_rests());
   batcher_.primary_consumed(consumed.batch, controller_.longest_guest_lag());
@@ -418,6 +420,7 @@ void Primary::on_guest_parked() {
   std::optional<Cut> cut = checkpointer_ ? checkpointer_->capture(describe) : std::nullopt;
   if (!cut) return guest_.resume();
   cut->may_be_dying = last_cut_.may_be_dying;
+  cut->is_in_doubt = runaway_guard_.sound_batch() < cut->batch;
   cut->release = replica_.environment.guest_release().id;
   bool first = checkpointer_->last_cut() == 1;
   if (first) {

@@ -41,7 +41,8 @@ Time Primary::probe_paths() {
       replica_.health.cross_check.ping_partner(triage_.in_touch_at());
   }
   if (controller_.congested()) replica_.health.echo_probe.excuse_backup();
-  runaway_guard_.advance(replica_.environment.guest_faults(), controller_.guest_off_work_for());
+  runaway_guard_.advance(replica_.environment.guest_faults(), controller_.guest_off_work_for(),
+                         controller_.guest_has_processor());
   if (dial_back_) dial_back_->advance(replica_.environment, clocks.now, replica_.last_request_id);
   return checkpointer_ ? probe_delivery() : Time::max();
 }
@@ -212,6 +213,7 @@ Readings Primary::readings() const {
   readings.backup_detours = replica_.outflow.discards() && ack.detours != 0 &&
                             (forces_detour(ack.obstacle) || delivery_probe_.doubts_backup() ||
                              replica_.health.path_probe.has_found_a_break());
+  readings.backup_suspects_primary = suspicion_.is_voiced() && !peer_->is_silent();
   readings.backup_installs = ack.installs != 0;
   readings.backup_stutters = replica_.outflow.discards() && triage_.partner_stutters();
   readings.backup_only_waits =

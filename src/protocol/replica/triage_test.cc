@@ -612,13 +612,6 @@ TEST_F(SickMachine, PrimaryThatIsHeldAtACutStillDropsADeadBackup) {
   EXPECT_TRUE(receives_within("A", 1200ms));
 }
 
-TEST_F(SickMachine, AndGoesOnIfItsBackupCannotTakeOver) {
-  a().arbiter_cut = b().arbiter_cut = true;
-  a().guest().runaway_threads = 1;
-  send("?");
-  EXPECT_TRUE(receives_within("A", 1200ms));
-}
-
 TEST_F(SickMachine, HelperThreadThatHasJustSpunInTheTwinTooIsNoHang) {
   a().guest().runaway_threads = b().guest().runaway_threads = 1;
   ASSERT_EQ(ask("x"), "x");
@@ -859,6 +852,27 @@ TEST_F(Periodic, ButADeadlockIsNoSuchRequest) {
   b().guest().runaway_threads = b().guest().deadlocks = 1;
   ASSERT_TRUE(b().node().request_checkpoint());
   EXPECT_EQ(winner_within(1s), "A");
+}
+
+struct PeriodicRequestThatComputes : Periodic {
+  void compute_for(Duration time) {
+    a().guest().runaway_threads = 1;
+    send("x");
+    for (; time > 0ms && epoch() == 1; time -= 1ms, pair.run(1ms))
+      a().guest_ran = a().guest_ran.value_or(0s) + 1ms;
+  }
+};
+
+TEST_F(PeriodicRequestThatComputes, CostsNoFailoverWhileTheBoundLeavesTime) {
+  compute_for(700ms);
+  ASSERT_EQ(epoch(), 1U);
+  a().guest().runaway_threads = 0;
+  EXPECT_TRUE(receives_within("x", 100ms));
+}
+
+TEST_F(PeriodicRequestThatComputes, IsAHangWithinASecond) {
+  compute_for(1s);
+  EXPECT_EQ(pair.arbiter.record().primary.name, "B");
 }
 
 struct PeriodicRequestThatTouchesPages : Periodic {
