@@ -34,9 +34,21 @@ One test turned out to rest on that: on three or six cores a join fitted within 
 | Every guest, under the address sanitizer | The new stack canary read a fifth key from an array of four. |
 | `test_verifying_catches_a_core_whose_writes_are_missed` | The fix of bug 168 repaired the bug that the test plants. |
 | One test each in `test_late_disks`, `test_old_states` and `test_bad_input` | They expected a log line, a kept record without a checksum, and a refusal, which the fixes of bugs 323, 629 and 651 had changed. |
-| `ClientsThatNeverReadSlowNobodyElse`, in a later run under the address sanitizer, beside builds and labs | **Unexplained.** A download took 53 round trips, where 20 are allowed. It then failed 3 of 200 runs, with up to 258. The plain build passed all of 1,160, and the sanitized one all of 500 once bugs 760 and 764 were fixed. Crowding one core did not force it. |
+| `ClientsThatNeverReadSlowNobodyElse`, in a later run under the address sanitizer, beside builds and labs | [The test's own race](#a-test-that-did-not-wait-for-its-server). A download took 53 round trips, where 20 are allowed. It then failed 3 of 200 runs, with up to 258. The plain build passed all of 1,160, and the sanitized one all of 500 once bugs 760 and 764 were fixed. Crowding one core did not force it. |
 
 Before the runs, three of the gate's seeds failed, and their scripts are kept: bugs 830, 832 and 412.
 
 One shard of the simulator's scripts, under the thread sanitizer, kept the machine waiting for minutes, and was ended by hand since the run had failed already. There are now 48 shards.
 For the same reason its last 677 system tests were run apart, on 24 cores.
+
+## A test that did not wait for its server
+
+`ClientsThatNeverReadSlowNobodyElse` connects 3,000 hogs, and then counts the batches that a download takes. It assumed that the server had finished with the hogs by then.
+But a lone thread is preempted once a batch has taken 100 ms of processor time, and then gets 1 ms in each batch. So the count included the server's backlog.
+
+| a build that preempts after about 4 ms | the test as it was | with a wait until the server is idle |
+|---|---|---|
+| in every batch | 20 of 20 failed, with 135 to 183 round trips | 12 of 40 failed, with 21 or 22, since the download was preempted too |
+| only in 16 of the hogs' batches | 31 of 40 failed | 0 of 40 |
+
+The limit is unchanged. The first failures kept no record of a preemption, so this cause fits them, but is not proved for them.
