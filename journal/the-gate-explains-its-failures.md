@@ -22,7 +22,7 @@ One test turned out to rest on that: on three or six cores a join fitted within 
 | `test_cores`, a SIGSEGV after a takeover, at `94e9f9b8` | That tree had [bug 330](bug-330-the-scavenger-punched-out-its-own-stack.md), which shows just so. There is no stack, so that is not proved. |
 | `test_archives`, a disk struck as slow | [Bug 227](bug-227-a-large-write-can-strike-a-disk.md)'s kind. Not repeated. |
 | `ALongUploadGetsAScaledWindow`, at `94e9f9b8` | By reading, an upload then had to bring four windows within one period, of about five round trips, or its count began again. A leaky bucket has replaced that. No failure showed in 100 runs. The old code was not run again. |
-| Twenty switchovers, with a stall of 2,054 ms. A thin line, with 0.5% too many bytes | **Unexplained,** and not yet forced. The host was stealing up to 48%. |
+| Twenty switchovers, with a stall of 2,054 ms. A thin line, with 0.5% too many bytes | **Unexplained.** [The tries](#tries-at-the-unexplained-failures) are below. The host was stealing up to 48%. |
 
 **A lead.** On those six cores `FiftyPairs` failed in another way: etcd answered too late for all of 180 s. A replica that wants a lease asks every 60 ms while it has no answer, so fifty of them may keep a slow etcd slow.
 
@@ -52,3 +52,14 @@ But a lone thread is preempted once a batch has taken 100 ms of processor time, 
 | only in 16 of the hogs' batches | 31 of 40 failed | 0 of 40 |
 
 The limit is unchanged. The first failures kept no record of a preemption, so this cause fits them, but is not proved for them.
+
+## Tries at the unexplained failures
+
+These ran on `0fb2fe35`, on three cores. To imitate the host, a real-time process took 48% of each core, in bursts of 15 ms on average and 80 at most.
+
+| test | result |
+|---|---|
+| A thin line | No failure in 16 runs. With the bursts it carried 411,000 to 432,000 bytes, and without them 409,000 to 441,000. So the stolen time is probably not the cause. The limit of 450,000 is about three standard deviations above the mean, so chance alone may reach it in one run of some hundreds. |
+| Twenty switchovers | No failure in 4 runs. |
+| `Hogs`, clients that never read | It passed its one run. |
+| `Hogs`, a SYN flood | It failed its one run, with a stall of 3.1 s before any fault. The median wait was 0.26 s, so the flood had overloaded what was left of the cores. Nothing was wrong or reset, and the pair stayed whole. That is a way in which this test can fail beside `FiftyPairs`, which pinning now prevents. |

@@ -60,3 +60,5 @@ By `./run bench main --seconds 10`, on an otherwise idle virtual machine with 32
 
 **The main load's p99 is three times what it was, and ten times without storage.** The pause points to the fix of bug 168, by which each cut reads the guest's page tables. Stores are also no longer patched, for bug 670. The two were not timed apart.
 The fix is kept, since it closes a way to lose data. Reading the tables outside the pause would win most of it back.
+
+On `af10064e`, three runs of `./run bench spare-failover --faults 2 --seconds 30` stalled clients for 693 and 1,062 ms, 569 and 868, and 717 and 930. Nothing was released alone. `94e9f9b8` lacks that benchmark.
