@@ -306,8 +306,13 @@ void TrackedImage::take_all(PageList& pages) {
   pages.clear();
   take_thawed(pages);
   take_holes(pages);
-  for (WriteLog& log : logs_) log.take_all(pages);
-  if (logs_.empty()) scan(pages);
+  if (logs_.empty()) {
+    scan(pages);
+  } else {
+    const std::vector<PageList> unprotected = stray_search_.find_unprotected(protections_);
+    for (size_t core = 0; core < logs_.size(); ++core)
+      logs_[core].take_all(unprotected[core], pages);
+  }
   if (protections_.empty()) append_pages(existing(), pages);
   take_noted(pages);
   scrubber_.clear({pages, lines_taken_});

@@ -15,9 +15,6 @@ constexpr size_t kMaxSinglePagesAsked = 128;
 constexpr size_t kBacklogWorthABatch = 320;
 constexpr Duration kBatchAfter = 25ms;
 constexpr Duration kLongestWaitForSweep = 100ms;
-// Of all cores together. A guest with more is left to the scrubber's patrol, since each cut would
-// stall its clients: journal/bug-821-every-cut-stalled-a-sparse-guest.md
-constexpr size_t kMostPageTablesReadAtCut = 2560;
 
 // Only the last region is all in one piece, and its noted pages must stay unprotected.
 checkpoint::PageNumber first_batched_page(const launch::GuestProcess& guest, size_t core) {
@@ -60,9 +57,7 @@ void WriteLog::take_protected(checkpoint::PageList& pages) {
   erase_pages(strays_, checkpoint::Pages(pages).subspan(before));
 }
 
-void WriteLog::take_all(checkpoint::PageList& pages) {
-  PageList unprotected;
-  protection_.find_all_unprotected(kMostPageTablesReadAtCut / guest_.core_count(), unprotected);
+void WriteLog::take_all(checkpoint::Pages unprotected, checkpoint::PageList& pages) {
   strays_.insert(unprotected.begin(), unprotected.end());
   const size_t before = pages.size();
   // A sweep may have come to a stray first.
@@ -99,12 +94,6 @@ void WriteLog::take_swept(checkpoint::PageList& pages, size_t known_from) {
     }
   }
   pages.insert(pages.end(), others.begin(), others.end());
-}
-
-void WriteLog::look_for_strays(Extent slice) {
-  PageList unprotected;
-  protection_.find_unprotected(slice, unprotected);
-  strays_.insert(unprotected.begin(), unprotected.end());
 }
 
 void WriteLog::take_strays(PageSet& pages) {

@@ -22,6 +22,7 @@ constexpr uint64_t kProtectAsynchronously = 1 << 15;
 constexpr size_t kRangesInScan = 512;
 constexpr PageNumber kPagesInTable = 512;
 constexpr PageNumber kPagesWorthACall = 128;
+constexpr PageNumber kPagesOfAHole = 4 * kPagesInTable;
 constexpr uint64_t kStepBytes = 64 << 20;
 constexpr PagemapScan kMapped{.flags = 0,
                               .category_mask = PagemapScan::kWritten | PagemapScan::kPresent};
@@ -117,8 +118,8 @@ void WriteProtection::unprotect_all(const std::stop_token& stop) {
   }
 }
 
-void WriteProtection::run_scan(const launch::Region& piece, PagemapScan scan,
-                               const std::function<void(Extent)>& visit) const {
+PageNumber WriteProtection::run_scan(const launch::Region& piece, PagemapScan scan,
+                                     const std::function<void(Extent)>& visit) const {
   std::array<PagemapScan::Range, kRangesInScan> ranges;
   scan.ranges = ranges.data();
   scan.range_count = ranges.size();
@@ -135,45 +136,57 @@ void WriteProtection::run_scan(const launch::Region& piece, PagemapScan scan,
       visit({page_at(range.start), page_at(range.end)});
     // A scan of a process that has gone succeeds, having looked at nothing.
     if (scan.walk_end <= scan.start) throw GuestGone{};
+    if (scan.max_pages != 0) break;
   }
+  return page_at(scan.walk_end);
 }
 
-void WriteProtection::find_unprotected(Extent extent, checkpoint::PageList& pages) const {
-  const Stretches stretches(Stretch(extent.first, extent.end));
-  for (const launch::Region& piece : pieces_of(stretches, guest::kImageBytes))
-    run_scan(piece, kMapped, [&](Extent found) { checkpoint::append_pages({found}, pages); });
-}
-
-bool WriteProtection::covers_more_than(size_t page_tables) const {
-  size_t pages = 0;
-  return std::any_of(covered_.begin(), covered_.end(), [&](const Stretch& each) {
-    return (pages += each.upper() - each.lower()) > page_tables * kPagesInTable;
-  });
-}
-
-// Linux is several times faster if it is asked only what is unprotected. But that includes pages
-// which were never touched, so those parts are looked at again.
-void WriteProtection::find_all_unprotected(size_t most_page_tables, checkpoint::PageList& pages) {
-  if (covers_more_than(most_page_tables)) return;  // Even to find the new pages would take long.
+// A long stretch begins a slice, so that no hole before it has it read the slow way.
+WriteProtection::Slices WriteProtection::slices() {
+  constexpr auto kEnd = static_cast<PageNumber>(guest::kImageBytes / kPageBytes);
   cover_new_pages();
-  if (covers_more_than(most_page_tables)) return;
-  for (const launch::Region& piece : pieces_of(covered_, guest::kImageBytes)) {
-    Extents open;
-    run_scan(piece, {.flags = 0}, [&](Extent found) {
-      if (found.end - found.first > kPagesWorthACall)
-        found.first = next_existing_page(guest_.image_fd(), found.first).value_or(found.end);
-      if (found.first >= found.end) return;  // A hole is not mapped.
-      if (open.empty() || found.first > open.back().end + kPagesWorthACall) open.push_back(found);
-      open.back().end = std::max(open.back().end, found.end);
-    });
-    for (const auto [first, end] : open) {
-      const uint64_t offset = first * kPageBytes;
-      run_scan(
-          {piece.guest_address + offset - piece.image_offset, offset, (end - first) * kPageBytes},
-          kMapped, [&](Extent found) { checkpoint::append_pages({found}, pages); });
+  Slices slices{.extents = {{0, kEnd}}};
+  size_t in_last = 0;
+  for (const Stretch& stretch : covered_) {
+    if (in_last > 0 && length(stretch) > kPagesOfAHole) in_last = kTablesInSlice;
+    for (PageNumber first = stretch.lower(); first < stretch.upper(); first += kPagesInTable) {
+      ++slices.page_tables;
+      if (in_last++ < kTablesInSlice) continue;
+      in_last = 1;
+      slices.extents.back().end = first;
+      slices.extents.push_back({first, kEnd});
     }
   }
-  check_guest_outlasted_scan();
+  return slices;
+}
+
+// Linux reads a full table several times faster if it is asked only what is unprotected. But that
+// includes pages which were never touched, so those parts are looked at again. Once there have been
+// many, the rest of the slice is taken to be sparse, and is read only the second way.
+void WriteProtection::find_unprotected(Extent slice, checkpoint::PageList& pages) const {
+  for (const launch::Region& region : regions_) {
+    auto piece_for = [&](Extent extent) -> launch::Region {
+      const uint64_t offset = extent.first * kPageBytes;
+      return {region.guest_address + offset - region.image_offset, offset,
+              (extent.end - extent.first) * kPageBytes};
+    };
+    const Extent part{
+        std::max<PageNumber>(slice.first, region.image_offset / kPageBytes),
+        std::min<PageNumber>(slice.end, (region.image_offset + region.bytes) / kPageBytes)};
+    if (part.first >= part.end) continue;
+    Extents open;
+    auto note_open = [&](Extent found) {
+      if (open.empty() || found.first > open.back().end + kPagesWorthACall) open.push_back(found);
+      open.back().end = std::max(open.back().end, found.end);
+    };
+    const PageNumber reached =
+        run_scan(piece_for(part), {.flags = 0, .max_pages = kPagesOfAHole}, note_open);
+    if (reached < part.end) note_open({reached, part.end});
+    for (const Extent extent : open) {
+      run_scan(piece_for(extent), kMapped,
+               [&](Extent found) { checkpoint::append_pages({found}, pages); });
+    }
+  }
 }
 
 void WriteProtection::take_written(checkpoint::PageList& pages) {
