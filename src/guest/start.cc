@@ -118,7 +118,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start(int, char**
   machine().started_at_ns = real_time_ns();
   machine().answer_twin = backups_disk::give_answer;
   give_way_to_wrappers();
-  move_into_image(make_fit_for_any_machine);
+  move_into_image(make_fit_for_any_machine, environment);
   start_gauges();
   start_identity();
   take_fingerprint();

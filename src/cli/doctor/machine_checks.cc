@@ -120,8 +120,6 @@ void check_machine(const Plan& plan, Report& report) {
   report.machine.push_back(try_out("packets", "A packet socket can be opened.", Grade::kObstacle,
                                    "Run as root, or with the service's capabilities.",
                                    io::open_packet_socket));
-  if (const std::string advice = launch::advice_on_vdso(); !advice.empty())
-    report.machine.push_back({"clocks", Grade::kWarning, "Not all can be redirected.", advice});
   check_resources(plan, report.machine);
   check_slow_start(report.machine);
 }

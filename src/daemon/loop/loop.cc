@@ -350,8 +350,6 @@ Loop::Answer Loop::describe(bool with_histograms) {
           updates = environment_.origin().updates()]() mutable {
     std::ranges::copy(on_files(), std::back_inserter(machine.advice));
     std::ranges::copy(advice_on_mounts(volumes), std::back_inserter(machine.advice));
-    if (std::string advice = launch::advice_on_vdso(); !advice.empty())
-      machine.advice.push_back(std::move(advice));
     machine.outdated_files = updates->replaced().size();
     machine.machine_memory = config::machine_memory();
     return (with_histograms ? admin::measures_json : admin::status_json)(status, machine);
