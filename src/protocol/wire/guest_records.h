@@ -143,6 +143,7 @@ inline uint16_t mss_for_path(uint16_t mtu, bool has_timestamps) {
 
 // Followed by an IPv4 packet that holds a whole TCP segment for the service's address. The lengths
 // in its headers are sound. Its checksums have been checked, and are now meaningless.
+// In place of an ACK number, a SYN with no ACK has the first sequence number for a successor.
 struct InPacket {
   RecordKind kind = RecordKind::kInPacket;
   uint8_t stale = 0;      // it has waited so long that its timestamp must not be echoed
@@ -170,6 +171,10 @@ struct OutPacket {
   // The server has found the send buffer full, and won't be told of room until the client has
   // acknowledged more.
   static constexpr uint8_t kAwaitsRoom = 8;
+  // The SYN-ACK of a successor: a handshake on a tuple that an older connection still has. It sets
+  // no offset, since it has begun at the number that gives it the older one's: see InPacket. Once
+  // it has the tuple to itself, the guest sends the SYN-ACK again without this.
+  static constexpr uint8_t kBesideAnother = 16;
 
   RecordKind kind = RecordKind::kOutPacket;
   uint8_t flags = 0;
