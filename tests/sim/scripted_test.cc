@@ -226,9 +226,7 @@ TEST(Scripted, NoCheckFailsWhereNoPromiseIsBroken) {
 }
 
 TEST(Scripted, ASoleDiskThatWasPutBackDoesNotServeThoughAWriteToEtcdWasDelayed) {
-  const std::string failure =
-      failure_of("copy_reaches_last_touch", "P7: . serves from a disk that is too old");
-  support::known_bug(211, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("copy_reaches_last_touch");
 }
 
 TEST(Scripted, ALateAnswerWithALaterRecordExposesARollback) { expect_to_pass("late_answer"); }

@@ -1,5 +1,6 @@
 """After a power cut, one machine comes back with a state that may be old, and the other is late."""
 
+import select
 import time
 
 from lab import power
@@ -7,7 +8,9 @@ from lab.layout import MEMBERS
 from lab.single_faults import wait_steady
 from lab.state import State
 from support import ServiceAtFault
-from test_power_cuts import CLAIMS_WITHIN_S, SERVES_WITHIN_S, PowerCutTest
+from support.disks import break_disk, hung_disk
+from support.obliging import ask
+from test_power_cuts import CLAIMS_WITHIN_S, SERVES_WITHIN_S, PowerCutTest, is_left_out
 
 
 class LateDisks(PowerCutTest):
@@ -64,6 +67,41 @@ class LateDisks(PowerCutTest):
         put_back()
         with self.known_bug(211):
             self.assert_never_serves(lab)
+
+    def assert_answers_wait_for_etcd(self, lab, sole):
+        """Or that disk could lose them, and nothing would show it."""
+        lab.wait_for("the strike", lambda now: now["serving"] and now["storage"]["disks_that_count"] == [sole])
+        client = self.connect(lab, timeout_s=30)
+        self.assertEqual(ask(client, "next(numbers)"), 1)
+        lab.fault("cut arbiter")
+        client.sendall(b"next(numbers)")
+        self.assertFalse(select.select([client], [], [], 0.5)[0])
+        lab.fault("heal")
+        self.assertEqual(client.recv(100), b"2")
+
+    def test_no_answer_leaves_a_lone_replica_that_etcd_has_not_heard_of(self):
+        lab, _ = self.start_counter()
+        lab.fault("kill b")
+        self.assert_answers_wait_for_etcd(lab, "a")
+
+    def test_nor_a_pair_of_which_only_the_backups_disk_counts(self):
+        lab, _ = self.start_counter()
+        before = lab.status()
+        break_disk(lab, before["primary"])
+        self.assert_answers_wait_for_etcd(lab, before["backup"])
+
+    def test_so_a_sole_disk_that_has_lost_only_its_last_answer_does_not_serve(self):
+        lab, count = self.start_counter()
+        break_disk(lab, "b")
+        lab.wait_for("the strike", lambda now: is_left_out("b", now))
+        with hung_disk(lab, "a"):
+            put_back = self.copy_disk(lab, "a")
+        self.assertEqual(count(), 1)
+        lab.fault("kill all")
+        put_back()
+        lab.fault("restart")
+        status = lab.wait_for("a verdict", lambda now: now["serving"] or "has lost checkpoints" in lab.log("a"), 20)
+        self.assertFalse(status["serving"])
 
     def leave_the_backup_behind(self, fault):
         """The primary answers alone and dies, and etcd goes back to where the backup left it."""

@@ -194,6 +194,23 @@ TEST_F(Arbiter, TellsARestorationFromASnapshotFromARestart) {
   EXPECT_FALSE(is_restored_after_a_write());
 }
 
+TEST_F(Arbiter, AWriteThatLandsLateLeavesTheSideValueOfALaterOne) {
+  TestEtcd member;
+  Etcd etcd({.endpoints = {member.url()}}, kPatient);
+  await_answer(etcd);
+  etcd.execute(write(Kind::kCreate, "a"));
+  EtcdRequest touch = swap("a", 1, "a");
+  touch.tally_key = "pair tally";
+  touch.side_key = "pair saved";
+  for (const auto& [sent, left] :
+       {std::pair("y2", "y2"), {"y1", "y2"}, {"y3", "y3"}, {"x1", "x1"}}) {
+    touch.side_value = sent;
+    touch.side_ceiling = {sent[0], '~'};
+    EXPECT_EQ(etcd.execute(touch).outcome, Outcome::kDone);
+    EXPECT_EQ(etcd.execute({.key = touch.side_key}).value, left);
+  }
+}
+
 void expect_no_decisive_write_after_restoration(TestEtcd& member, const std::string& endpoint) {
   Etcd etcd({.endpoints = {endpoint}}, kPatient);
   await_answer(etcd);

@@ -66,8 +66,14 @@ struct ArbiterRequest {
   int64_t least_tally = 0;     // with `most_tally`, nor may it be lower than this
   bool wants_notices = false;  // for a read
   bool is_decisive = false;    // a write that changes the record, or the one that prepares for that
-  // If a swap succeeds, this replaces a second notice of its writer's: see SavedNotice.
+  // If a swap succeeds, this replaces a second notice of its writer's: see SavedNotice. But a swap
+  // may land late, so it leaves a notice that sorts between these two, which was sent after it.
   std::string saved;
+  std::string saved_ceiling;
+
+  bool replaces_saved(const std::string& notice) const {
+    return !saved.empty() && (notice <= saved || notice >= saved_ceiling);
+  }
 };
 
 // One process of a member of the arbiter.

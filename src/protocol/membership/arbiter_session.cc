@@ -91,8 +91,10 @@ void ArbiterSession::write() {
                          .least_version = version_,
                          .next = encode_record(next_.value_or(record_))};
   request.least_tally = tally_;
-  if (saved_.batch != 0)
-    request.saved = encode_saved_notice({self_.name, record_.lineage, saved_, logged_batch_});
+  if (const SavedNotice notice = saved_notice(); notice.position.batch != 0) {
+    request.saved = encode_saved_notice(notice, self_.incarnation, last_request_id_ + 1);
+    request.saved_ceiling = saved_notices_ceiling(self_.incarnation);
+  }
   request.is_decisive = next_ || wanted_since_;
   request.send_by = clocks_.now + kWriteLeavesWithin;
   if (record_.names(self_)) {
@@ -100,6 +102,27 @@ void ArbiterSession::write() {
     (is_alone() ? request.most_version : request.most_tally) = most;
   }
   ask(std::move(request));
+  unanswered_.at(last_request_id_).noted_batch = batch_to_note();
+}
+
+SavedNotice ArbiterSession::saved_notice() const {
+  const Record& written = next_ ? *next_ : record_;
+  if (record_.primary == self_ && written.counts_only(partners_saved_.machine))
+    return partners_saved_;
+  return {self_.name, record_.lineage, saved_, logged_batch_};
+}
+
+uint64_t ArbiterSession::batch_to_note() const {
+  const SavedNotice notice = saved_notice();
+  return (next_ ? *next_ : record_).counts_only(notice.machine) ? notice.position.batch : 0;
+}
+
+// One at a time while they succeed, so a busy arbiter gets fewer.
+void ArbiterSession::hasten_notice(uint64_t batch) {
+  if (std::min(batch, batch_to_note()) <= noted_batch_ || trust_ != Trust::kSound ||
+      writes_are_held_ || rival_)
+    return;
+  advance(vouched_at_ == asked_at_ ? Duration{} : kOvertakeAfter);
 }
 
 void ArbiterSession::ask(ArbiterRequest request) {
@@ -149,6 +172,7 @@ void ArbiterSession::vouch(const ArbiterReply& reply, const Asked& asked) {
   version_ = std::max(version_, reply.version);
   if (rival_ || doubts_answers_) return;
   vouched_at_ = std::max(vouched_at_, asked.at);
+  noted_batch_ = std::max(noted_batch_, asked.noted_batch);
   round_trip_ = clocks_.now - asked.at;
   if (reply.is_late) late_at_ = clocks_.now;
   if (clocks_.now > late_at_ + kPromptAgainAfter) in_touch_at_ = std::max(in_touch_at_, asked.at);
@@ -238,6 +262,7 @@ void ArbiterSession::adopt(const Record& record, int64_t version) {
   if (!is_same_restoration(record, record_)) tally_ = 0;
   if (record.epoch != record_.epoch) epoch_began_at_ = clocks_.now;
   lonely_writes_ = 0;
+  noted_batch_ = 0;
   record_ = record;
   version_ = version;
   own_writes_ = is_alone() ? WriteCount(version) : WriteCount();

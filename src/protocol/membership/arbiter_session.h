@@ -63,7 +63,14 @@ class ArbiterSession {
   // For the SavedNotice of each write from now on.
   void note_saved(const store::Position& position) { saved_ = position; }
   void note_logged(uint64_t batch) { logged_batch_ = batch; }
+  void note_partners_saved(const std::string& machine, const store::Position& position) {
+    partners_saved_ = {machine, record_.lineage, position};
+  }
   const store::Position& saved() const { return saved_; }
+  // If only one disk counts: the last batch that the arbiter is known to have been told it has.
+  uint64_t noted_batch() const { return noted_batch_; }
+  // Output through that batch waits to be noted, so it writes as soon as that would help.
+  void hasten_notice(uint64_t batch);
 
   // While writes are held, it only looks at the record. Nothing vouches for this replica then.
   void hold_writes(bool held);
@@ -144,6 +151,7 @@ class ArbiterSession {
     bool writes;
     bool knew_of_rival;
     int64_t least_tally;
+    uint64_t noted_batch = 0;
   };
 
   struct Inquiry {
@@ -159,6 +167,8 @@ class ArbiterSession {
   void on_living_replica(const Member& witness, const Record& theirs);
   bool can_follow(const Record& found) const;
   size_t unanswered_writes() const;
+  SavedNotice saved_notice() const;
+  uint64_t batch_to_note() const;
   void look();
   void write();
   void ask(ArbiterRequest request);
@@ -179,6 +189,8 @@ class ArbiterSession {
   Record record_;
   store::Position saved_;
   uint64_t logged_batch_ = 0;
+  SavedNotice partners_saved_;
+  uint64_t noted_batch_ = 0;
   int64_t version_;
   // Its own, since the last restoration. The partner's writes may hide a rollback from the version.
   int64_t tally_ = 0;

@@ -173,6 +173,7 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   if (reply.id == notice_id_) {
     if (succeeded && !introducing_to_) next_notice_ = clocks_.now + kRenewNoticeEvery;
     if (succeeded) introduced_to_ = introducing_to_;
+    if (succeeded) introduced_version_ = introducing_version_;
     if (succeeded) renew_introduction_at_ = clocks_.now + kRenewIntroductionEvery;
     return true;
   }
@@ -340,11 +341,15 @@ void Canvass::post_notice(Testimony own) {
   post(own);
 }
 
+// A recovery tells its age by the version, which rises faster while only one disk counts.
 void Canvass::introduce(const Member& self) {
-  const bool is_known = stands_by_for_ == introduced_to_ && clocks_.now < renew_introduction_at_;
+  const bool is_known = stands_by_for_ == introduced_to_ && clocks_.now < renew_introduction_at_ &&
+                        version_read_ < introduced_version_ + 2 * (kRenewIntroductionEvery /
+                                                                   settings_.touch_interval);
   if (session_ || !stands_by_for_ || is_known || clocks_.now < next_introduction_) return;
   next_introduction_ = clocks_.now + kAskEvery;
   introducing_to_ = stands_by_for_;
+  introducing_version_ = version_read_;
   post({.witness = self,
         .service_address = settings_.service_address.value,
         .last_read = std::pair(stands_by_for_->first, version_read_)});

@@ -151,6 +151,8 @@ class Canvass {
   Time next_introduction_{};
   Time renew_introduction_at_{};
   int64_t version_read_ = 0;  // of the record, in the last reply
+  int64_t introducing_version_ = 0;
+  int64_t introduced_version_ = 0;
 };
 
 }  // namespace abreast::replica

@@ -37,7 +37,7 @@ std::optional<DiskHealth> DiskRoll::Seat::absence() const {
   return is_sound() ? DiskHealth::kCatchingUp : saved.state;
 }
 
-void DiskRoll::update(const Record& record, bool is_settled, uint64_t last_cut) {
+void DiskRoll::update(const Record& record, bool is_settled, uint64_t last_cut, uint64_t noted) {
   for (Seat* seat : {&own_, &partners_})
     seat->is_listed = record.disk_of(seat->member.name) != nullptr;
   for (auto [seat, other] : {std::pair(&own_, &partners_), std::pair(&partners_, &own_)}) {
@@ -51,7 +51,8 @@ void DiskRoll::update(const Record& record, bool is_settled, uint64_t last_cut) 
   are_all_present_ = present == record.disks.size() && is_settled;
   const bool stores_nothing =
       record.disks.empty() && own_.saved.state == DiskHealth::kNone && !partners_.is_awaited;
-  const uint64_t own_batch = own_.is_awaited ? own_.saved.position.batch : last_cut;
+  const uint64_t own_batch = std::min(own_.is_awaited ? own_.saved.position.batch : last_cut,
+                                      record.disks.size() == 1 ? noted : UINT64_MAX);
   const uint64_t allowed = stores_nothing                                  ? UINT64_MAX
                            : present == 0 || present < record.disks.size() ? 0
                                                                            : own_batch;

@@ -4,6 +4,9 @@
 // Invariant: each disk that the record lists, or that a swap on its way may list, has synced a
 // checkpoint with all that has been cleared to leave, or one that its input log leads on from. So
 // output waits for a disk from before it enters the list until after it has been struck.
+//
+// No other disk can show that a sole one has lost its last writes. So while only one counts, output
+// also waits until the arbiter has noted how far that has come.
 #pragma once
 
 #include <array>
@@ -58,9 +61,12 @@ class DiskRoll {
   // An operator is taking the partner's machine out of service.
   void on_partner_leaving() { partner_was_dismissed_ |= partners_.is_listed; }
   void on_partner_gone();
+  const std::string& partner() const { return partners_.member.name; }  // or nothing
+  const store::Position& partners_position() const { return partners_.saved.position; }
 
-  // `is_settled` unless a swap's outcome is unknown. `last_cut` is a batch.
-  void update(const Record& record, bool is_settled, uint64_t last_cut);
+  // `is_settled` unless a swap's outcome is unknown. `last_cut` is a batch, and `noted` is
+  // ArbiterSession::noted_batch().
+  void update(const Record& record, bool is_settled, uint64_t last_cut, uint64_t noted);
   // Only then may output leave by the input log.
   bool both_count() const { return own_.counts() && partners_.counts() && are_all_present_; }
   // After update(): this disk could replay as far as that. cleared_batch() takes no account of it.

@@ -20,7 +20,7 @@ class DiskRollTest : public testing::Test {
     roll_.on_partner({"b"}, now_);
     now_ += 1s;
   }
-  void update(bool is_settled = true) { roll_.update(record_, is_settled, kLastCut); }
+  void update(bool is_settled = true) { roll_.update(record_, is_settled, kLastCut, noted_); }
   void set(uint64_t own_batch, DiskHealth own, uint64_t partners_batch = 0,
            DiskHealth partners = kNone) {
     roll_.on_own({{0, 1, own_batch}, own});
@@ -34,6 +34,7 @@ class DiskRollTest : public testing::Test {
   }
 
   static constexpr uint64_t kLastCut = 100;
+  uint64_t noted_ = kLastCut;
   Time now_{1h};
   Record record_;
   DiskRoll roll_{{"a"}, 5, now_};
@@ -53,6 +54,19 @@ TEST_F(DiskRollTest, NothingLeavesBeforeADiskIsListed) {
   list("a");
   update();
   EXPECT_EQ(roll_.cleared_batch(), 10);
+}
+
+TEST_F(DiskRollTest, OutputWaitsForTheArbitersNoteOnlyWhileOneDiskCounts) {
+  noted_ = 7;
+  list("ab");
+  pair();
+  set(10, kSlow, 10, kSlow);
+  EXPECT_EQ(roll_.cleared_batch(), 10);
+  for (const char* sole : {"a", "b"}) {
+    list(sole);
+    update();
+    EXPECT_EQ(roll_.cleared_batch(), 7);
+  }
 }
 
 TEST_F(DiskRollTest, OutputWaitsForTheSlowerOfTwoUntilTheRecordHasStruckIt) {

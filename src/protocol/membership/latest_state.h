@@ -43,7 +43,7 @@ class LatestState {
   std::string machine_;
   bool knows_later_record_ = false;
   bool a_disk_is_ahead_ = false;
-  SavedNotice told_;  // what the disk had synced, by its machine's own word
+  SavedNotice told_;  // what the disk had synced, by its machine's word or its primary's
 };
 
 // The checkpoint was taken under a record that came after this one.

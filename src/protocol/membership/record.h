@@ -76,6 +76,9 @@ struct Record {
     return primary == member || backup == member || stands_by(member);
   }
   const Disk* disk_of(const std::string& machine) const;  // or null
+  bool counts_only(const std::string& machine) const {
+    return disks.size() == 1 && disks.front().machine == machine;
+  }
   // The machines that could write the next record, from memory or from a disk: addresses by names.
   std::map<std::string, std::string> claimants() const;
   // Counts `other` among the predecessors, and the predecessors of that. Where there are too many,

@@ -1,5 +1,7 @@
 #include "protocol/membership/testimony.h"
 
+#include <fmt/core.h>
+
 #include "base/json_text.h"
 #include "protocol/membership/record_json.h"
 
@@ -71,9 +73,16 @@ void from_json(const nlohmann::json& json, SavedNotice& notice) {
   notice.logged_batch = json.value("logged", uint64_t{0});
 }
 
-std::string encode_saved_notice(const SavedNotice& notice) {
-  nlohmann::json json = {
-      {"machine", notice.machine}, {"lineage", notice.lineage}, {"position", notice.position}};
+std::string saved_notices_ceiling(uint64_t incarnation) {
+  return json_text(nlohmann::json{{"at", fmt::format("{:016x}~", incarnation)}});
+}
+
+// The keys are written in alphabetical order.
+std::string encode_saved_notice(const SavedNotice& notice, uint64_t incarnation, uint64_t number) {
+  nlohmann::json json = {{"at", fmt::format("{:016x} {:016x}", incarnation, number)},
+                         {"machine", notice.machine},
+                         {"lineage", notice.lineage},
+                         {"position", notice.position}};
   if (notice.logged_batch != 0) json["logged"] = notice.logged_batch;
   return json_text(json);
 }

@@ -41,7 +41,7 @@ std::string encode_testimony(const Testimony& testimony);
 std::optional<Testimony> decode_testimony(std::string_view text);
 
 // Each of a replica's writes leaves one beside the record, so that a disk which has been put back
-// to an older copy shows.
+// to an older copy shows. It is of the writer's disk, or of its backup's if only that counts.
 struct SavedNotice {
   std::string machine;
   uint64_t lineage = 0;
@@ -49,7 +49,10 @@ struct SavedNotice {
   uint64_t logged_batch = 0;  // likewise the last of its input log, if that led on from there
 };
 
-std::string encode_saved_notice(const SavedNotice& notice);
+// The texts of one incarnation's notices sort by their numbers, and below its ceiling.
+std::string encode_saved_notice(const SavedNotice& notice, uint64_t incarnation = 0,
+                                uint64_t number = 0);
+std::string saved_notices_ceiling(uint64_t incarnation);
 std::optional<SavedNotice> decode_saved_notice(std::string_view text);
 
 }  // namespace abreast::replica

@@ -11,7 +11,8 @@ void Primary::update_clearance() {
   const Record& record = session_.record();
   OutputGate& gate = replica_.outflow.gate();
   disks_.on_own(replica_.disk.saved());
-  disks_.update(record, !session_.swapping(), last_cut_.batch);
+  disks_.update(record, !session_.swapping(), last_cut_.batch, session_.noted_batch());
+  session_.note_partners_saved(disks_.partner(), disks_.partners_position());
   if (peer_ && peer_->last_ack().leaving == Leaving::kAsked) disks_.on_partner_leaving();
   disks_.clear_by_log(input_log_.synced_through());
   replica_.disk.set_awaited(disks_.awaits_own());
@@ -37,6 +38,9 @@ void Primary::meet_partners_disk() {
 void Primary::keep_disks() {
   update_clearance();
   change_disks();
+  // Nothing leaves beside a standby, and the two judge each other by the pace of their writes.
+  if (!session_.record().standby)
+    session_.hasten_notice(deploy_.is_under_way() ? UINT64_MAX : replica_.outflow.gate().covered());
   if (!may_replace_for_disk()) return;
   replica_.replaced_for_disk_at = replica_.clocks.now;
   is_replacing_backup_ = disks_.partners_absence().has_value();
@@ -279,6 +283,10 @@ void Primary::describe_disks(Status& status) const {
                 : !replica_.settings.stores && !session_.record().backup
                     ? "No answer can leave, since this machine has no storage, and the disk that "
                       "counts is gone. Start another machine."
+                : session_.record().disks.size() == 1 &&
+                        session_.silent_for() >= tuning::kNotServingOnceDisksTake
+                    ? "No answer can leave, since only one disk counts, and etcd is not confirming "
+                      "how far that has come."
                     : "Waiting for a checkpoint to reach the disks.";
 }
 
