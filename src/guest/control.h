@@ -327,6 +327,9 @@ struct Control {
   std::atomic<uint32_t> log_writer_asleep;  // a futex, like Core::asleep
   ChanceSites chance_sites;
   std::array<SweptPages, kMaxCores + 1> swept;
+  // The pages of a ProtectionQueue are then unmapped instead: see io/dirty/write_protection.h.
+  uint32_t can_unmap;            // from the guest, before it first parks
+  std::atomic<uint32_t> unmaps;  // from the host
 };
 
 }  // namespace abreast::guest

@@ -1,6 +1,7 @@
 # Programs that run as guests, where no sanitizer can.
 set(programs coherence_checks small_differences lock_checks process_checks sqlite_checks memory_checks memory_server
-    clock_server cloned_program debian_linux older_linux signal_checks thread_checks threaded_server
+    clock_server cloned_program debian_linux older_linux linux_without_scan
+    signal_checks thread_checks threaded_server
     file_checks file_server library_checks page_writer racing_server register_checks sharing_server
     drawing_server scattering_server
     sample_dialler sample_server posix_checks storing_server static_program patching_server waiting_checks

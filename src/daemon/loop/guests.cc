@@ -149,7 +149,8 @@ void Guests::launch(One& one, const replica::NextGuest& next, Options options,
     keep_release(config_, one.release, one.origin.name());
   }
   one.process->watch_cores();
-  dirty::fill_page_tables(*one.process);
+  if (!dirty::tracks_by_unmapping(*one.process, config_.checkpoint.tracking))
+    dirty::fill_page_tables(*one.process);
   one.protection.emplace(*one.process, config_.checkpoint.tracking);
 }
 

@@ -17,6 +17,9 @@
 
 namespace abreast::dirty {
 
+// See WriteProtection.
+bool tracks_by_unmapping(const launch::GuestProcess& guest, config::Tracking tracking);
+
 // Another guest on a TrackedImage's image, whose pages are protected already. That takes a while,
 // and any thread may do it. The guest must be parked.
 struct ProtectedGuest {

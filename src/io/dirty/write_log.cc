@@ -34,7 +34,7 @@ WriteLog::WriteLog(const launch::GuestProcess& guest, size_t core, WriteProtecti
       notes_(guest.note_ring(), guest.layout().back().image_offset / kPageBytes),
       regions_(guest.layout()),
       faults_(guest.pid_of(core), ring_bytes),
-      dirty_(first_batched_page(guest, core)) {
+      dirty_(first_batched_page(guest, core), protection.unmaps()) {
   std::ranges::reverse(regions_);  // nearly everything is in the last
 }
 
@@ -43,6 +43,14 @@ void WriteLog::restart() {
   last_faults_ = {};
   strays_.clear();
   notes_.forget_the_past();
+  take_over_mapped_pages();
+}
+
+void WriteLog::take_over_mapped_pages() {
+  if (!protection_.unmaps()) return;
+  PageList mapped;
+  protection_.find_unprotected({0, guest::kImageBytes / kPageBytes}, mapped);
+  dirty_.replace(mapped);
 }
 
 void WriteLog::take_protected(checkpoint::PageList& pages) {
@@ -124,6 +132,10 @@ void WriteLog::read_faults(checkpoint::PageList& pages) {
 // A scan finds the pages that are dirty. It can't find one that was written and then taken in by a
 // batched protect, whose fault was the only sign of it.
 void WriteLog::make_up_for_lost_faults(checkpoint::PageList& pages) {
+  if (protection_.unmaps()) {
+    dirty_.append_dirty(pages);
+    return take_over_mapped_pages();
+  }
   protection_.take_written(pages);
   append_batched(pages);
 }

@@ -23,6 +23,8 @@ class WriteLog {
 
   // Forgets the past. The caller is about to protect everything.
   void restart();
+  // Where only the guest can protect pages, this has it see to all that are mapped.
+  void take_over_mapped_pages();
 
   // Appends the pages that were written and have since been protected, and asks for more to be.
   void take_protected(checkpoint::PageList& pages);

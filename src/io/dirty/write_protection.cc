@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/ioctl.h>
 
+#include "base/check.h"
 #include "base/shortage.h"
 #include "io/dirty/existing_extents.h"
 
@@ -29,11 +30,17 @@ constexpr PagemapScan kMapped{.flags = 0,
 
 }  // namespace
 
-WriteProtection::WriteProtection(const launch::GuestProcess& guest, size_t core)
-    : guest_(guest), regions_(guest.layout()), userfault_(guest.userfault_fd(core)) {
-  const std::string action = "track the guest's writes, which needs Linux 6.7 with userfaultfd";
+WriteProtection::WriteProtection(const launch::GuestProcess& guest, size_t core, bool unmaps)
+    : guest_(guest),
+      unmaps_(unmaps),
+      regions_(guest.layout()),
+      userfault_(guest.userfault_fd(core)) {
+  const std::string action = "track the guest's writes, which needs Linux 5.19 with userfaultfd";
+  if (unmaps && !guest.protect_by_unmapping())
+    throw Error("The guest's runtime is too old to track its writes as Linux before 6.7 must.");
   uffdio_api api{.api = UFFD_API,
-                 .features = kProtectSharedMemory | kProtectUnpopulated | kProtectAsynchronously};
+                 .features = kProtectSharedMemory |
+                             (unmaps ? 0 : kProtectUnpopulated | kProtectAsynchronously)};
   // This fails too if an earlier try had come so far. The next call tells the two apart.
   ioctl(userfault_.get(), UFFDIO_API, &api);
   for (const launch::Region& region : regions_) {
@@ -89,6 +96,7 @@ int WriteProtection::set_protection(const launch::Region& piece, uint64_t mode) 
 
 void WriteProtection::protect(const Stretches& stretches,
                               const std::function<void()>& between_steps) {
+  if (unmaps_) return;
   for (const launch::Region& piece : pieces_of(stretches, kStepBytes)) {
     or_throw(set_protection(piece, UFFDIO_WRITEPROTECT_MODE_WP), "protect the guest's memory");
     between_steps();
@@ -112,6 +120,7 @@ void WriteProtection::protect_ahead(const Extents& extents) {
 }
 
 void WriteProtection::unprotect_all(const std::stop_token& stop) {
+  if (unmaps_) return;
   cover_new_pages();
   for (const launch::Region& piece : pieces_of(covered_, kStepBytes)) {
     if (stop.stop_requested() || set_protection(piece, 0) < 0) return;
@@ -174,6 +183,10 @@ void WriteProtection::find_unprotected(Extent slice, checkpoint::PageList& pages
         std::max<PageNumber>(slice.first, region.image_offset / kPageBytes),
         std::min<PageNumber>(slice.end, (region.image_offset + region.bytes) / kPageBytes)};
     if (part.first >= part.end) continue;
+    if (unmaps_) {
+      find_mapped(piece_for(part), pages);
+      continue;
+    }
     Extents open;
     auto note_open = [&](Extent found) {
       if (open.empty() || found.first > open.back().end + kPagesWorthACall) open.push_back(found);
@@ -189,7 +202,23 @@ void WriteProtection::find_unprotected(Extent slice, checkpoint::PageList& pages
   }
 }
 
+void WriteProtection::find_mapped(const launch::Region& piece, checkpoint::PageList& pages) const {
+  constexpr uint64_t kPresentOrMigrating = uint64_t{3} << 62;
+  const auto end = static_cast<PageNumber>((piece.image_offset + piece.bytes) / kPageBytes);
+  std::array<uint64_t, kPagesInTable> room;
+  for (auto page = static_cast<PageNumber>(piece.image_offset / kPageBytes);
+       (page = next_existing_page(guest_.image_fd(), page).value_or(end)) < end;) {
+    const std::span entries = std::span(room).first(std::min(end - page, kPagesInTable));
+    read_pagemap(piece.guest_address + page * kPageBytes - piece.image_offset, entries);
+    for (const uint64_t entry : entries) {
+      if ((entry & kPresentOrMigrating) != 0) pages.push_back(page);
+      ++page;
+    }
+  }
+}
+
 void WriteProtection::take_written(checkpoint::PageList& pages) {
+  ABREAST_CHECK(!unmaps_);
   cover_new_pages();
   PagemapScan scan;
   // What is not watched for that moment has no pages, and is passed over.
@@ -210,8 +239,13 @@ void WriteProtection::take_written(checkpoint::PageList& pages) {
 // back, so if there is still some to read of, it was there for the whole scan.
 void WriteProtection::check_guest_outlasted_scan() const {
   uint64_t entry = 0;
-  const ssize_t count = pread(pagemap_.get(), &entry, sizeof entry, 0);
-  if (count == 0 || (count < 0 && errno == ESRCH)) throw GuestGone{};
+  read_pagemap(0, {&entry, 1});
+}
+
+void WriteProtection::read_pagemap(uint64_t address, std::span<uint64_t> entries) const {
+  const ssize_t count = pread(pagemap_.get(), entries.data(), entries.size_bytes(),
+                              static_cast<off_t>(address / kPageBytes * sizeof(uint64_t)));
+  if (count < 0 ? errno == ESRCH : std::cmp_less(count, entries.size_bytes())) throw GuestGone{};
   or_throw(count, "scan the guest's memory");
 }
 

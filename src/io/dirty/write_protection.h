@@ -4,6 +4,11 @@
 //
 // Protecting addresses builds page tables for them, so that is done only where the image has pages.
 // The first touch of any other page is a fault anyway, and leaves a page for the next scan to find.
+//
+// An older Linux can't protect a page without stopping the guest at its fault. There the guest
+// unmaps the page instead, so that any touch is a fault, and a page counts as unprotected while it
+// is mapped. userfaultfd then protects nothing, but keeps a fault from mapping the pages around it.
+// No other process can unmap them, so this way needs a WriteLog.
 #pragma once
 
 #include <linux/userfaultfd.h>
@@ -25,7 +30,9 @@ struct GuestGone {};
 class WriteProtection {
  public:
   // Throws Error if the kernel can't do it, and Shortage if it can't just now.
-  WriteProtection(const launch::GuestProcess& guest, size_t core);
+  WriteProtection(const launch::GuestProcess& guest, size_t core, bool unmaps = false);
+  // The calls that protect or unprotect then do nothing, and take_written() can't be used.
+  bool unmaps() const { return unmaps_; }
 
   // From now on the pages that the runtime reports by itself are neither protected nor given.
   void leave_out_noted_pages();
@@ -68,9 +75,12 @@ class WriteProtection {
   // Returns the page at which it ended, which is early if it has found its `max_pages`.
   checkpoint::PageNumber run_scan(const launch::Region& piece, guest::PagemapScan scan,
                                   const std::function<void(checkpoint::Extent)>& visit) const;
+  void find_mapped(const launch::Region& piece, checkpoint::PageList& pages) const;
+  void read_pagemap(uint64_t address, std::span<uint64_t> entries) const;
   void protect(const Stretches& stretches, const std::function<void()>& between_steps);
 
   const launch::GuestProcess& guest_;
+  const bool unmaps_;
   std::vector<launch::Region> regions_;
   Stretches covered_;
   Descriptor userfault_;

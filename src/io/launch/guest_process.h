@@ -200,6 +200,9 @@ class GuestProcess {
   Descriptor userfault_fd(size_t core) const;
   // Whether it takes entries of more than one page from its ProtectionQueue.
   bool can_batch_protects(size_t core) const { return control_->cores[core].pagemap_fd >= 0; }
+  // See guest::Control::unmaps. Says whether its runtime can.
+  bool protect_by_unmapping() const { return (control_->unmaps = control_->can_unmap) != 0; }
+  bool protects_by_unmapping() const { return control_->unmaps != 0; }
   Fingerprint fingerprint() const;
   // For the one thread that tracks the guest's writes.
   guest::SweptPages& swept_pages(size_t core) const { return control_->swept[core]; }
