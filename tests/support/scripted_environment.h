@@ -84,6 +84,9 @@ class ScriptedEnvironment : public replica::Environment {
   void ask_guest(const wire::FileQuestion& question) override {
     guest_->questions.push_back(question.number);
   }
+  wire::Digests guest_digests() override {
+    return {guest_->may_hang_unseen, guest_->paths, guest_->files};
+  }
   void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) override {
     guest_->cut_guard = {
         .runaway_threads = runaway_threads, .deadlocks = deadlocks, .batch = batch};

@@ -59,6 +59,7 @@ class RealEnvironment final : public replica::Environment {
   replica::Fingerprint guest_fingerprint() override { return guests_.fingerprint(); }
   void seed_guest() override;
   void resume_guest() override { guest().resume(); }
+  wire::Digests guest_digests() override { return guest().digests(); }
   void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) override {
     guest().guard_cut(batch, runaway_threads, deadlocks);
   }

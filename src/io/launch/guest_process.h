@@ -167,6 +167,7 @@ class GuestProcess {
   void set_secret(const Secret& secret);
   // Ends a park. Call it once for each Parked record.
   void resume();
+  wire::Digests digests() const { return control_->digests; }
   // See guest::CutGuard.
   void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks = UINT8_MAX) {
     control_->cut_guard = {batch, runaway_threads, deadlocks};

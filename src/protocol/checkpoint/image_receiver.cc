@@ -135,8 +135,8 @@ bool ImageReceiver::reads_messages() const {
 bool ImageReceiver::listen(Time now) {
   if (state_ == State::kArrived) return false;
   try {
-    // A standby's guest is parked until its first install, and so never works its backlog off.
-    const bool backlog_stays = checkpoint_ == 1 && guest_has_state_;
+    // A guest is parked until its first install, and so never works its backlog off.
+    const bool backlog_stays = checkpoint_ == 1;
     if (owes_caught_up_ && (backlog_stays || tracker_.backlog() <= kSmallBacklog)) {
       owes_caught_up_ = false;
       send(Kind::kCaughtUp);

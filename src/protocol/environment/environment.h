@@ -19,7 +19,7 @@
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/deploy_port.h"
 #include "protocol/environment/store_port.h"
-#include "protocol/wire/file_question.h"
+#include "protocol/wire/guest_records.h"
 #include "protocol/wire/tcp.h"
 
 namespace abreast::replica {
@@ -122,6 +122,8 @@ class GuestPort {
   virtual void resume_guest() = 0;
   // The guest must not finish that cut with more of either than these: see runaway_guard.h.
   virtual void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) = 0;
+  // While it is parked at a cut that it has run.
+  virtual wire::Digests guest_digests() { return {}; }
   // Not during an install. It may lead to Node::on_guest_answer().
   virtual void ask_guest(const wire::FileQuestion& /*question*/) {}
   // For how long it has had a processor, if that can be told.

@@ -38,6 +38,8 @@ class AnswerGuard {
     uint8_t primarys_setbacks = 0;
     uint8_t twins_setbacks = 0;
     bool twin_runs = true;
+    // It has closed where its twin answered. Both asked for the same paths, and got other files.
+    bool primary_drops_client_over_file = false;
     bool primary_has_runaway = false;
     bool primary_is_at_work = false;  // so the answer may only be further back in its backlog
     lockstep::Comparator::Differences differences;  // none unless the server may hang

@@ -284,6 +284,15 @@ TEST_F(Runaway, NorOverATwinThatIsLateAtTheCut) {
   EXPECT_TRUE(receives_within("B", 2s));
 }
 
+TEST_F(Runaway, NorIfItsTwinHasJustFinishedThatJob) {
+  a().guest().runaway_threads = b().guest().runaway_threads = 1;
+  pair.run(1s);
+  b().guest().runaway_threads = 0;
+  pair.run(200ms);
+  ASSERT_TRUE(a().node().request_checkpoint(Overwrite::kAlways));
+  EXPECT_TRUE(pair.run_until([&] { return pair.arbiter.record().primary.name == "B"; }, 600ms));
+}
+
 TEST_F(Runaway, ThatIsDoneInTheEndNeedsNoArbiter) {
   a().arbiter_cut = b().arbiter_cut = true;
   a().guest().runaway_threads = 1;
@@ -429,6 +438,35 @@ TEST_F(Setback, OfThePrimaryAloneIsNotCopiedHoweverOftenItHappens) {
     ASSERT_TRUE(pair.run_until_protected());
     EXPECT_NE(primary(), before);
   }
+}
+
+struct DroppedClient : Setback {
+  // Says who is the primary afterwards.
+  std::string drop_by(support::ScriptedEnvironment& machine) {
+    a().guest().aborts = b().guest().aborts = false;
+    machine.guest().aborts = true;
+    send("!");
+    pair.run(200ms);
+    return primary();
+  }
+};
+
+TEST_F(DroppedClient, IsASetbackIfTheTwinsGotDifferentFiles) {
+  a().guest().files = 1;
+  EXPECT_EQ(drop_by(a()), "B");
+  EXPECT_EQ(client->received, "hi!");
+}
+
+TEST_F(DroppedClient, ButNotIfTheyGotTheSame) { EXPECT_EQ(drop_by(a()), "A"); }
+
+TEST_F(DroppedClient, NorIfTheyAskedForDifferentOnes) {
+  a().guest().paths = a().guest().files = 1;
+  EXPECT_EQ(drop_by(a()), "A");
+}
+
+TEST_F(DroppedClient, NorIfItIsTheTwins) {
+  a().guest().files = 1;
+  EXPECT_EQ(drop_by(b()), "A");
 }
 
 struct PeriodicSetback : Setback {

@@ -347,8 +347,8 @@ bool Backup::may_keep_aside(const Cut& cut) const {
 // But not while the twins' threads wait for different things, since the primary's may have hung.
 bool Backup::undoes_drift(const Cut& cut) const {
   const bool wait_alike =
-      cut.may_hang_unseen > 1 && cut.may_hang_unseen == consumed_.may_hang_unseen;
-  return (cut.may_hang_unseen == 0 || wait_alike) &&
+      cut.digests.waits != 0 && cut.digests.waits == replica_.environment.guest_digests().waits;
+  return (cut.may_hang_unseen == 0 || wait_alike) && cut.is_in_doubt == 0 &&
          (cut.is_out_of_step != 0 ||
           replica_.environment.stale_image_bytes() > tuning::kMaxStaleBytes);
 }

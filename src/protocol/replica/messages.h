@@ -123,6 +123,7 @@ struct Cut {
   uint64_t release = 0;         // the id of the one whose image it is
   uint32_t is_out_of_step = 0;  // the twins' timers may be: see RunawayGuard
   uint32_t is_in_doubt = 0;     // likewise
+  wire::Digests digests;
 };
 
 // Some of its table of connections, ahead of the first cut. It has released all that is in there.

@@ -421,6 +421,7 @@ void Primary::on_guest_parked() {
   if (!cut) return guest_.resume();
   cut->may_be_dying = last_cut_.may_be_dying;
   cut->is_in_doubt = runaway_guard_.sound_batch() < cut->batch;
+  cut->digests = replica_.environment.guest_digests();
   cut->release = replica_.environment.guest_release().id;
   bool first = checkpointer_->last_cut() == 1;
   if (first) {

@@ -62,9 +62,11 @@ void RunawayGuard::backup_consumed(const wire::Consumed& consumed) {
   if (consumed.batch != cut_ || !unheard_since_) return;
   // Helper threads that spin while there is work start and stop at other moments in twins. One
   // that has gone on, while the guest's time did too, is none of those.
-  excuse({was_worse_for_long_ ? excused() : std::max(excused(), twins_most())});
-  if (may_be_early_at_job() && most_at_job_ > excused_at_cut_.runaway_threads)
-    allow({most_at_job_, backup_deadlocks_});
+  const bool may_be_helper = !was_worse_for_long_ && !long_job_;
+  excuse({std::max(backup_runaways_, may_be_helper ? twins_most() : uint8_t{0})});
+  // The cut's own output has yet to be compared, so a job only gets it as far as the disks.
+  const uint8_t at_job = may_be_early_at_job() ? most_at_job_ : excused();
+  if (at_job > excused_at_cut_.runaway_threads) allow({at_job, backup_deadlocks_});
 }
 
 bool RunawayGuard::may_be_early_at_job() const {

@@ -13,8 +13,9 @@
 //
 // A long job ends at other moments in twins. So the primary's may take twice as long as its twin's
 // did, unless output differs. Afterwards the twin is overwritten, or a timer would begin the next
-// at other moments too. That can't always be done, so the primary may also begin a job first. Its
-// cuts are then not held, and are in doubt, for twice as long as the twin's longest job.
+// at other moments too. That can't always be done, so the primary may also begin a job first. It
+// may then take twice as long as the twin's longest. In either case its cuts are not held, but in
+// doubt.
 //
 // Without a twin that runs, the only sign of a long request is that it goes on touching pages. A
 // held guest faults once for each, so no loop does that for ever. One that only computes is given

@@ -245,7 +245,6 @@ struct Consumed {
   ServerPhase phase = ServerPhase::kServing;
   // The server has several threads, or its one waits for something other than clients. So one may
   // have missed a wake-up and look idle, and a twin that has not differed is worth keeping.
-  // From 2 on it is a digest of the threads' waits and wake-ups. An earlier runtime says just 1.
   uint8_t may_hang_unseen = 0;
   // Each thread waits for another, and no timer is set. Or several have closed a circle of mutexes
   // in this very batch.
@@ -253,6 +252,14 @@ struct Consumed {
   uint8_t has_several_cores = 0;
   Repeats repeats = Repeats::kNever;
   uint8_t spare[2] = {};
+};
+
+// Of a guest that is parked at a cut, to compare with its twin's. An earlier runtime leaves zeros.
+struct Digests {
+  uint64_t waits = 0;  // what its threads wait for, and how often they have woken each other
+  // The machine's paths that the server has asked for since the last cut, and what it got.
+  uint64_t paths = 0;
+  uint64_t files = 0;
 };
 
 // The guest's whole state is in its image, which it won't touch until it is resumed. The image may

@@ -131,6 +131,8 @@ long open(const Path& path, Node* known, HeldNode& node) {
   setbacks::note(result == -ENOENT ? setbacks::Use::kLook : setbacks::Use::kOpen, path.view(),
                  result);
   if (result != 0) return result;
+  if (node->is_on_disk())
+    setbacks::note_contents(Reader(node->origin().key()).take<uint64_t>().value_or(0));
   rescue::watch();
   return 0;
 }
