@@ -253,7 +253,8 @@ void Node::on_mount_packet(const wire::Packet& packet) {
   if (packet.segment.destination != replica_.settings.service_address) return;
   // Any hop but zeros, which would pass for a connection that the guest has dialled.
   const wire::MacAddress& hop = wire::kBroadcastMac;
-  if (wants_frames()) return role_->on_packet(hop, packet, {});
+  if (wire::is_sign_of_life(packet.segment) || wants_frames())
+    return role_->on_packet(hop, packet, {});
   replica_.input_queue.push(hop, packet.bytes, replica_.clocks.now);
 }
 
