@@ -25,6 +25,7 @@ Backup::Backup(Replica& replica)
   replica.egress.silence();
   replica.outflow.direct_to(*this);
   if (replica.settings.shared_mac) replay_log_.emplace(random_number(replica.environment));
+  replica.health.shared_mac.copies.reset();
   replica.crash_trial.dismiss();
   if (replica.inherited_link) {
     carry_on(*replica.inherited_link);
@@ -202,7 +203,10 @@ void Backup::on_shared_packet(const wire::MacAddress& next_hop, const wire::Pack
 }
 
 void Backup::note_streamed(Bytes batch) {
+  std::optional<DatagramCopies>& copies = replica_.health.shared_mac.copies;
+  if (!copies) copies.emplace(replay_log_->hasher());
   wire::BatchReader(batch).for_each_packet([&](const wire::InPacket&, const wire::Packet& packet) {
+    if (packet.segment.is_datagram()) copies->on_streamed(packet.segment, replica_.clocks.now);
     replay_log_->on_streamed(packet.segment, replica_.clocks.now);
     hearing_check_.on_streamed(stream_length(packet.segment));
   });

@@ -238,7 +238,7 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
     if (!packet) return replica_.egress.answer_ping(frame->source, ingress_.echo_reply());
     replica_.health.gateway_probe.on_client_packet({frame->source, packet->segment.source});
     if (is_shared && packet->segment.is_datagram() &&
-        !replica_.health.shared_mac.takes_datagram(waited))
+        !replica_.health.shared_mac.takes_datagram(packet->segment, waited))
       return;
     has_backlog_ = waited > tuning::kMergeInputAt || (has_backlog_ && !wants_frames());
     if (!wants_frames()) [[unlikely]]
