@@ -152,6 +152,7 @@ sim_catches(rollback_skipped "P[1-4]" --runs 500 --set deploys=true)
 sim_catches(signal_confirmed_while_pairing "signal" --runs 10000 --set deploys=true --set machines=3
   --set stores=false)
 sim_catches(old_build_runs_new_image "deploy: ..s guest ran on the image" --runs 500 --set deploys=true)
+sim_catches(spare_not_awaited "deploy: the warm spare lacks" --runs 500 --set deploys=true --set machines=3)
 sim_catches(sync_skipped "P7" --runs 500 --set stores=true)
 sim_catches(log_sync_skipped "P7: port" --runs 500 ${logging})
 sim_catches(primarys_log_not_awaited "P7: port" --runs 500 ${logging})

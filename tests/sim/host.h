@@ -133,6 +133,7 @@ class Host final : public replica::Environment {
   void start_feeding(uint64_t epoch) override;
   void pace_feed(checkpoint::FeedPace pace) override;
   replica::Warmth fed_spare() override;
+  std::optional<Buffer> take_spares_message() override;
   void open_store(uint64_t lineage, const std::vector<uint64_t>& ended) override {
     disk_.open(lineage, ended);
   }
@@ -214,6 +215,7 @@ class Host final : public replica::Environment {
     replica::Release other_release;  // of the one that is prepared, or kept during its heir's trial
     replica::Work preparation;
     replica::Work trial_work;
+    Time deploy_asked_at{};
     uint64_t deploy_jobs = 0;  // only the last of these counts
     uint64_t accepted_release = 0;
     bool has_heir = false;

@@ -451,9 +451,11 @@ class LargeDeploys(DeployTest):
         with open(command[0], "ab") as program:
             program.write(os.urandom(50 << 20))
         lab.wait_warm(30)
-        self.deploy(lab, command)
-        with self.known_bug(657):
+        with self.load(lab, connections=50, rate=300, cards=4096):
+            self.deploy(lab, command)
             self.assertTrue(all(list(lab.state_folder(machine).glob("files/*/deployed")) for machine in "abc"))
+            lab.kill("primary")
+            self.assertEqual(lab.wait_protected(30)["released_alone_bytes_total"], 0)
 
     def test_a_stored_memfd_that_grows_still_counts_as_memory(self):
         lab = self.start_lab(guest=storing("import mmap"), set=["guest.files_mib=8"])

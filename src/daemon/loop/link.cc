@@ -59,8 +59,13 @@ void Link::retire_image_thread() {
 }
 
 void Link::send(Channel channel, std::initializer_list<Bytes> message) {
-  if (channel == Channel::kFeed) return spare_.value().stream.send(message);
-  if (peer_) connection(channel).send(message);
+  if (channel != Channel::kFeed) {
+    if (peer_) connection(channel).send(message);
+  } else if (spare_) {
+    spare_->stream.send(message);
+  } else if (feed_) {
+    feed_->send(message);
+  }
 }
 
 uint64_t Link::control_acknowledged() const {

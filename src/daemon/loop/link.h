@@ -72,6 +72,9 @@ class Link {
     if (feed_) feed_->set_pace(pace);
   }
   replica::Warmth fed_spare() const;
+  std::optional<Buffer> take_spares_message() {
+    return feed_ ? feed_->take_message() : std::nullopt;
+  }
   uint64_t fed_bytes() const { return fed_earlier_bytes_ + (feed_ ? feed_->sent_bytes() : 0); }
 
   // How long clients' packets should gather, so that they cross the link together.

@@ -118,6 +118,7 @@ class RealEnvironment final : public replica::Environment {
   void start_feeding(uint64_t epoch) override { link_.start_feeding(image(), epoch); }
   void pace_feed(checkpoint::FeedPace pace) override { link_.pace_feed(pace); }
   replica::Warmth fed_spare() override { return link_.fed_spare(); }
+  std::optional<Buffer> take_spares_message() override { return link_.take_spares_message(); }
 
   void open_store(uint64_t lineage, const std::vector<uint64_t>& ended) override {
     store().open(lineage, ended);

@@ -31,7 +31,7 @@ using Secret = std::array<uint8_t, 32>;
 enum class Channel {
   kControl,
   kStream,
-  kFeed,  // to a spare, which hears it as kStream. Nothing comes back
+  kFeed,  // to a spare, which hears it as kStream, and answers by that
 };
 
 // How far a pair's spare is from being able to join at once.
@@ -218,9 +218,11 @@ class FeedPort {
  public:
   virtual ~FeedPort() = default;
 
-  virtual void start_feeding(uint64_t epoch) = 0;  // nothing more may be sent on Channel::kFeed
+  virtual void start_feeding(uint64_t epoch) = 0;
   virtual void pace_feed(checkpoint::FeedPace pace) = 0;
   virtual Warmth fed_spare() = 0;
+  // The next that has come by the present feed. No event tells of it.
+  virtual std::optional<Buffer> take_spares_message() { return std::nullopt; }
 };
 
 class ArbiterPort {

@@ -137,6 +137,7 @@ class Backup : public Role, private lockstep::Outlet {
   // A deploy, in backup_deploy.cc.
   void on_release_offer(const ReleaseOffer& offer);
   void answer_release_offer();
+  Work prepare_spare(const ReleaseOffer& offer);
   bool take_up_release(uint64_t release);
 
   Guest& guest_;
@@ -181,7 +182,9 @@ class Backup : public Role, private lockstep::Outlet {
   std::optional<wire::FileQuestion> file_question_;  // it waits until the image is whole
   bool guest_was_stopped_ = false;
   bool keeps_drift_ = false;  // the last checkpoint stayed aside, though the twins had drifted far
-  uint64_t offered_release_ = 0;  // until that has been answered
+  std::optional<ReleaseOffer> release_offer_;  // until that has been answered
+  int offers_to_spare_ = 0;
+  bool feed_has_offer_ = false;
   bool forgoes_checkpoints_ = false;
   std::optional<Record> exchange_asked_of_;  // what a switchover's swap expects
   Stance stance_ = Stance::kAgreeing;

@@ -246,9 +246,10 @@ checkpoint::FeedPace Backup::feed_pace() const {
 void Backup::on_feed_up() {
   Environment& environment = replica_.environment;
   environment.log("Feeding a spare.");
-  send_message(environment, {epoch_, 0,
-                             FeedOffer{replica_.session->record(), environment.guest_fingerprint(),
-                                       replica_.settings.mode}});
+  send_to_spare(environment, {epoch_, 0,
+                              FeedOffer{replica_.session->record(), environment.guest_fingerprint(),
+                                        replica_.settings.mode}});
+  feed_has_offer_ = false;
   environment.start_feeding(epoch_);
 }
 

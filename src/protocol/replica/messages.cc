@@ -94,7 +94,7 @@ template <>
 constexpr size_t kHeadBytes<HeartbeatAck> = offsetof(HeartbeatAck, vitals);
 
 template <typename T>
-void send_body(LinkPort& link, const Message& message, const T& body) {
+void send_body(LinkPort& link, const Message& message, const T& body, Channel usual) {
   const auto send = [&](Channel channel, size_t head_bytes, auto... parts) {
     const Envelope envelope{.spoken = Spoken::own(),
                             .kind = kKind<T>,
@@ -107,8 +107,7 @@ void send_body(LinkPort& link, const Message& message, const T& body) {
   Channel channel = kIsOneOf<T, Heartbeat, HeartbeatAck, Withdraw, Promoted, GuestLost,
                              CrashSuspects, Ping, Knock>
                         ? Channel::kControl
-                    : std::is_same_v<T, FeedOffer> ? Channel::kFeed
-                                                   : Channel::kStream;
+                        : usual;
   if constexpr (kIsJson<T>) {
     const std::string text = json_text(nlohmann::json(body));
     send(channel, 0, Buffer(text.begin(), text.end()));
@@ -181,7 +180,13 @@ std::optional<Message> decode_kind(const Envelope& envelope, Reader reader) {
 }  // namespace
 
 void send_message(LinkPort& link, const Message& message) {
-  std::visit([&](const auto& body) { send_body(link, message, body); }, message.body);
+  std::visit([&](const auto& body) { send_body(link, message, body, Channel::kStream); },
+             message.body);
+}
+
+void send_to_spare(LinkPort& link, const Message& message) {
+  std::visit([&](const auto& body) { send_body(link, message, body, Channel::kFeed); },
+             message.body);
 }
 
 std::optional<Message> decode_message(Bytes bytes) {

@@ -151,7 +151,7 @@ struct Relay {
 };
 
 // A deploy: the backup is to have a twin of this guest ready. With a release of 0, it is called
-// off.
+// off. The backup passes it on to the spare that it feeds, and answers once that has.
 struct ReleaseOffer {
   Fingerprint fingerprint;
 };
@@ -275,6 +275,7 @@ struct Message {
 inline constexpr uint32_t kLinkVersion = 28;
 
 void send_message(LinkPort& link, const Message& message);
+void send_to_spare(LinkPort& link, const Message& message);
 
 // Gives nothing if it is malformed, of an unknown kind, or from a release that this one can't pair
 // with. Views in it point into `bytes`.

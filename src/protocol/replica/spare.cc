@@ -65,6 +65,7 @@ Time Spare::advance() {
     next_question_ = now + kAskForFeedEvery;
     replica_.environment.ask_machine(++replica_.last_request_id, call_->source->address);
   }
+  answer_release_offer();
   recover();
   if (replica_.health.triage.is_fit_to_join()) return read_at_ + read_every;
   // It goes on measuring, and a pause shows only in a round that comes late.
@@ -330,7 +331,12 @@ void Spare::on_link_down(const std::string& reason) {
 }
 
 bool Spare::on_message(const Message& message) {
-  if (!call_ || call_->stage == Call::Stage::kFed || !record_) return false;
+  if (!call_ || !record_) return false;
+  if (call_->stage == Call::Stage::kFed) {
+    const auto* offer = std::get_if<ReleaseOffer>(&message.body);
+    if (offer != nullptr) on_release_offer(*offer);
+    return offer != nullptr;
+  }
   // Where we dialled may be stale, and another service may be there now.
   if (const auto* offer = std::get_if<FeedOffer>(&message.body))
     return call_->source && offer->record.lineage == record_->lineage &&
@@ -371,6 +377,24 @@ bool Spare::takes_up_release(const Fingerprint& theirs, const std::string& sourc
   guest_is_overwritten_ = true;
   replica_.environment.log("This machine has taken up the service's release.");
   return true;
+}
+
+// The service still runs the present release, so neither a feed nor a join waits for this one.
+void Spare::on_release_offer(const ReleaseOffer& offer) {
+  call_.value().offered_release = offer.fingerprint.release.id;
+  release_wanted_in_ = 0;
+  offer.fingerprint.release.id == 0
+      ? replica_.follower.forget()
+      : replica_.follower.want(offer.fingerprint, record_.value().primary.address);
+}
+
+void Spare::answer_release_offer() {
+  if (!call_ || call_->offered_release == 0 || !replica_.follower.wants_any()) return;
+  const Work work = replica_.follower.progress();
+  if (work.state == Work::kUnderWay) return;
+  send_message(
+      replica_.environment,
+      {call_->epoch, 0, ReleaseAnswer{std::exchange(call_->offered_release, 0), work.failure}});
 }
 
 // In a new epoch it asks again at once, since its source may have died.

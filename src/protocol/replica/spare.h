@@ -42,7 +42,8 @@ class Spare : public Role {
     Time heard_at;
     Stage stage = Stage::kDialling;
     uint64_t epoch = 0;
-    bool summons = false;  // it is to the standby
+    bool summons = false;          // it is to the standby
+    uint64_t offered_release = 0;  // until that has been answered
   };
 
   Duration read_every();
@@ -61,6 +62,8 @@ class Spare : public Role {
   std::optional<std::string> obstacle_to_twin(const Fingerprint& theirs, Mode mode) const;
   bool takes_up_release(const Fingerprint& theirs, const std::string& source);
   bool awaits_release();
+  void on_release_offer(const ReleaseOffer& offer);
+  void answer_release_offer();
   bool starts_guest_like(const Fingerprint& theirs, Mode mode);
   Warmth warmth() const;
   void start_empty(const Record& record, int64_t version);
