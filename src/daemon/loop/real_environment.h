@@ -85,6 +85,7 @@ class RealEnvironment final : public replica::Environment {
   void ask_machine(uint64_t id, const std::string& address) override { link_.ask(id, address); }
   void hang_up() override;
   Duration distance() const override { return link_.distance(); }
+  bool certificate_has_expired() const override { return upkeep_.certificate_has_expired(); }
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override {
     link_.send(channel, message);
   }

@@ -170,6 +170,8 @@ class LinkPort {
   virtual void ask_machine(uint64_t id, const std::string& address) = 0;
   // The least round trip that the link's handshakes took, or 0 if that isn't known.
   virtual Duration distance() const { return {}; }
+  // Then this machine can make no new link, though those that are up go on.
+  virtual bool certificate_has_expired() const { return false; }
 };
 
 class ImagePort {

@@ -190,6 +190,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
                     .counts_on_spare = replica_.has_warm_spare,
                     .suspects_primary = replica_.answer_guard.suspects_primary(),
                     .copier_is_loaded = watch_copier(),
+                    .certificate_has_expired = replica_.environment.certificate_has_expired(),
                     .vitals = replica_.health.triage.vitals(),
                     .echo = replica_.health.echo_probe.news(replica_.egress.pings_sent())});
 }

@@ -197,7 +197,8 @@ struct HeartbeatAck {
   uint8_t counts_on_spare = 0;   // see Replica::has_warm_spare
   uint8_t suspects_primary = 0;  // see AnswerGuard
   uint8_t copier_is_loaded = 0;  // see CopierWatch
-  uint8_t unused[4] = {};
+  uint8_t certificate_has_expired = 0;
+  uint8_t unused[3] = {};
   // The health section.
   Vitals vitals;
   EchoNews echo;

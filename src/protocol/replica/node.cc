@@ -182,7 +182,8 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
   const bool is_allowed =
       now.obstacle == Obstacle::kBackupOnTrial ||
       now.obstacle == Obstacle::kPrimaryWithoutArbiter || now.obstacle == Obstacle::kDiskStruck ||
-      now.obstacle == Obstacle::kReplicaWithoutStorage || now.obstacle == Obstacle::kUnlikeSettings;
+      now.obstacle == Obstacle::kReplicaWithoutStorage ||
+      now.obstacle == Obstacle::kUnlikeSettings || now.obstacle == Obstacle::kCertificateExpired;
   if (is_allowed && replica_.has_unlike_partner && !confirmed)
     return note_on(Obstacle::kUnlikeSettings);
   if (now.is_protected || is_allowed) {

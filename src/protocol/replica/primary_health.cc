@@ -287,7 +287,11 @@ Obstacle Primary::own_obstacle() const {
   if (delivery_probe_.backup_has_failed_a_client()) return Obstacle::kBackupUntested;
   if (session_.is_out_of_touch(replica_.settings.touch_interval))
     return Obstacle::kPrimaryWithoutArbiter;
-  return controller_.backup_is_on_trial() ? Obstacle::kBackupOnTrial : disks_obstacle();
+  if (controller_.backup_is_on_trial()) return Obstacle::kBackupOnTrial;
+  const Obstacle disks = disks_obstacle();
+  const bool has_expired = replica_.environment.certificate_has_expired() ||
+                           (peer_ && peer_->last_ack().certificate_has_expired != 0);
+  return has_expired && disks == Obstacle::kNone ? Obstacle::kCertificateExpired : disks;
 }
 
 Obstacle Primary::obstacle() const {

@@ -58,6 +58,8 @@ Time Spare::advance() {
   Time now = replica_.clocks.now;
   if (call_ && now > call_->heard_at + std::max(kWelcomeWithin, checkpoint::kFeedSilenceLimit))
     on_link_down(call_->stage == Call::Stage::kFed ? "it was silent" : "it did not answer");
+  if (is_being_fed() && replica_.environment.certificate_has_expired())
+    on_link_down("this machine's certificate has expired, and so it could not join");
   const Duration read_every = this->read_every();
   summon_if_due();
   if (now >= read_at_ + read_every) read_record();
