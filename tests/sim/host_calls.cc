@@ -425,6 +425,7 @@ replica::Warmth Host::fed_spare() {
 }
 
 void Host::send_to_spare(Lane lane, Parcel parcel) {
+  if (!process_->feed_link) return;
   act([this, link = process_->feed_link, lane, parcel = std::move(parcel)]() mutable {
     link->send(index_, lane, std::move(parcel));
   });
