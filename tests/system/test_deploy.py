@@ -462,8 +462,14 @@ class LargeDeploys(DeployTest):
         client = self.connect(lab, 30)
         filling = "os.ftruncate(ledger, 8 << 20) or (cards := mmap.mmap(ledger, 0)).write(b'c' * (8 << 20))"
         self.assertEqual(ask(client, filling), 8 << 20)
-        lab.wait_protected()
-        self.deploy(lab, storing("import mmap; os.ftruncate(5, 9 << 20); cards = mmap.mmap(5, 0)"))
-        room = ask(client, "os.statvfs('/tmp').f_bavail")
-        with self.known_bug(660):
+        for mapping, size_mib in (
+            ("os.ftruncate(5, 9 << 20); parts = [mmap.mmap(5, 0)]", 9),
+            ("parts = [mmap.mmap(5, 3 << 20, offset=at << 20) for at in (3, 0, 6)]", 9),
+            ("os.ftruncate(5, 10 << 20); parts = [mmap.mmap(5, 0)]", 10),
+        ):
+            lab.wait_protected()
+            self.deploy(lab, storing("import mmap; " + mapping))
+            counts = "sum(map(len, parts)), sum(part[:].count(b'c') for part in parts), os.pread(5, 2, (8 << 20) - 1)"
+            self.assertEqual(ask(client, counts), (size_mib << 20, 8 << 20, b"c\0"))
+            room = ask(client, "os.statvfs('/tmp').f_bavail")
             self.assertGreater(room, 0)

@@ -167,6 +167,24 @@ long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int fl
   return address;
 }
 
+// The address of what the last build left, if that has or can grow to have just those bytes; or 0.
+uintptr_t claim_in_place(StoredFile& file, int64_t offset, size_t bytes) {
+  const Mapping* left = find_unclaimed_mapping(file.node(), offset, kPageBytes);
+  if (left == nullptr || left->offset != offset || left->end - left->begin > bytes) return 0;
+  const Stretch stretch(left->begin, left->end);
+  const size_t added = bytes - length(stretch);
+  if (added > 0 && (!window::is_free(stretch.upper(), added) || !within_own_limits(added, 0) ||
+                    find_unclaimed_mapping(file.node(), left->end_offset(), added) != nullptr))
+    return 0;
+  claim_mapping(file.node(), offset, kPageBytes);
+  *backed += stretch;
+  if (added == 0) return stretch.lower();
+  keep_until_call_ends(file);
+  if (grow_file_mapping(stretch.lower(), length(stretch), bytes, 0) > 0) return stretch.lower();
+  sys_munmap(stretch.lower(), length(stretch));
+  return 0;
+}
+
 }  // namespace
 
 long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, int64_t offset) {
@@ -189,17 +207,18 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   if (!fixed && (flags & MAP_32BIT) != 0) {
     return refuse("mmap", "the server's memory lies above 4 GiB", ENOMEM);
   }
-  // What the last build left is given in place if that is what is asked for, and else is copied.
-  while (const Mapping* left =
-             file != nullptr ? claim_mapping(file->node(), offset, bytes) : nullptr) {
-    const Stretch stretch(left->begin, left->end);
-    if (shared && !fixed && protection == kReadWrite && left->offset == offset &&
-        length(stretch) == bytes) {
-      *backed += stretch;
-      return stretch.lower();
-    }
+  // What the last build left goes by way of its file only if the new mapping can't hold it, since
+  // it would then count as a file's.
+  const bool takes_over = file != nullptr && shared && protection == kReadWrite &&
+                          !has_claimed_mapping(file->node(), offset, bytes);
+  if (takes_over && !fixed) {
+    if (const uintptr_t kept = claim_in_place(*file, offset, bytes)) return kept;
+  }
+  while (const Mapping* left = file != nullptr && !takes_over
+                                   ? claim_mapping(file->node(), offset, bytes)
+                                   : nullptr) {
     keep_until_call_ends(*file);
-    sys_munmap(stretch.lower(), length(stretch));
+    sys_munmap(left->begin, left->end - left->begin);
   }
   bool is_data = !shared && (protection & PROT_WRITE) != 0;
   bool replaces = fixed && window::contains(address, bytes) && window::is_taken(address, bytes);
@@ -243,6 +262,7 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
                         .watched = !shared && (flags & MAP_DENYWRITE) == 0},
                        may_pause);
   }
+  if (failure == 0 && takes_over) drop_unclaimed_mappings(file->node(), offset, offset + bytes);
   if (failure == 0) failure = sys_mprotect(mapped, bytes, protection);
   if (fixed) after_release(bytes);
   if (failure == 0) return mapped;
