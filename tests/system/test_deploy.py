@@ -394,6 +394,41 @@ class StoringServer(DeployTest):
         self.assertGreater(numbers("a")[0], max(before))
 
 
+class KeptFiles(DeployTest):
+    cores = 4
+    SURVEY = (
+        "{n: (zlib.crc32(open(n, 'rb').read()), os.stat(n).st_size, os.stat(n).st_blocks) for n in os.listdir()}"
+    )
+    MAKING = """
+for size in 1, 4096, 5000, 3 << 20, 70_000: open(f'f{size}', 'wb').write(os.urandom(size))
+os.remove('f4096'), os.truncate('f70000', 9000), os.truncate('f70000', 60_000), os.link('f5000', 'link')
+os.pwrite(sparse := os.open('sparse', os.O_CREAT | os.O_RDWR), b'far', 9 << 20), os.posix_fallocate(sparse, 0, 1 << 20)
+"""
+
+    def test_they_outlast_a_rollback_two_deploys_a_failover_and_a_power_cut(self):
+        first = f"import zlib; os.chdir('{self.root}'); "
+        lab = self.start_lab(guest=storing(first), verify=True, set=[f'guest.volumes=["{self.root}"]'])
+        client = self.connect(lab, 30)
+        ask(client, f"exec({self.MAKING!r})")
+        before = ask(client, self.SURVEY)
+        # The runtime gives freed memory back after a second.
+        vandal = "open('f5000', 'r+').write('x'); os.remove('f3145728'); time.sleep(1.3); os._exit(7)"
+        lab.wait_protected()
+        self.assert_rolled_back(lab.deploy(storing(first + vandal), *PATIENT), "status 7")
+        self.assertEqual(ask(client, self.SURVEY), before)
+        for _ in range(2):
+            lab.wait_protected()
+            self.deploy(lab, storing(first + "open('new', 'w').write('x' * 500_000); os.remove('new')"))
+            ask(client, "time.sleep(1.3)")
+            self.assertEqual(ask(client, self.SURVEY), before)
+        lab.checkpoint()
+        status = lab.wait_protected()
+        self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
+        self.fail_over(lab)
+        self.cut_power(lab)
+        self.assertEqual(ask(client, self.SURVEY), before)
+
+
 class ChangedMachines(DeployTest):
     """The service's state names what it runs, whatever has become of the machines' files."""
 
@@ -442,8 +477,7 @@ class LargeDeploys(DeployTest):
         lab = self.start_lab(cards=4096, set=[f'guest.volumes=["{self.root}"]'])
         result = lab.deploy([], "--json", *PATIENT)
         self.assert_succeeds(result)
-        with self.known_bug(648):
-            self.assertLess(json.loads(result.stdout)["stall_ms"], 200)
+        self.assertLess(json.loads(result.stdout)["stall_ms"], 200)
 
     def test_the_spare_has_the_new_build_as_soon_as_the_pair(self):
         lab = self.start_lab(cards=4096, spares=1, link_mbit=300)
