@@ -57,7 +57,8 @@ bool has_restarted(const config::Config& config, const replica::Record& before) 
   if (said->restarted_in > before.epoch) return said->answers;
   if (now.reason != replica::kRecoveredReason || !said->answers) return false;
   throw Error(
-      "The new server ended before it was saved, and the old one is back, with its memory and its "
+      "The new server did not load, or ended before it was saved, and the old one is back, with "
+      "its memory and its "
       "connections. The machines' logs say why.");
 }
 

@@ -107,8 +107,9 @@ void Host::pause(Duration length, bool with_guest) {
 }
 
 // No simulated state crashes by itself.
-void Host::start_guest_on_files() {
+bool Host::start_guest_on_files() {
   world_.require(false, "rule 26: {} started the server anew, though its state was sound", name());
+  return true;
 }
 
 void Host::kill_guest(replica::Death death) {

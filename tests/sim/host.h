@@ -85,7 +85,7 @@ class Host final : public replica::Environment {
   void deliver(Buffer frame);
 
   void start_guest() override;
-  void start_guest_on_files() override;
+  bool start_guest_on_files() override;
   replica::Fingerprint guest_fingerprint() override { return fingerprint_of(guest_release()); }
   void seed_guest() override;
   void resume_guest() override;

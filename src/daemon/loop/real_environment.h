@@ -55,7 +55,9 @@ class RealEnvironment final : public replica::Environment {
   bool keeps_other_guest_files(const std::string& twins) override {
     return origin().keeps_other(twins);
   }
-  bool fall_back_on_kept_files() override { return origin().fall_back(); }
+  bool fall_back_on_kept_files() override {
+    return origin().fall_back() || fall_back_on_placeholder();
+  }
   replica::Fingerprint guest_fingerprint() override { return guests_.fingerprint(); }
   void seed_guest() override;
   void resume_guest() override { guest().resume(); }
@@ -138,7 +140,7 @@ class RealEnvironment final : public replica::Environment {
     start_image_alone(Role::kLoader);
     guest().note_loading_from_store();
   }
-  void start_guest_on_files() override;
+  bool start_guest_on_files() override;
   void preload_shadow() override;
   void rewind_image() override { link_.command_image({Order::kRewind}); }
   bool log_input(const store::Stretch& stretch, Bytes entries,
@@ -186,6 +188,7 @@ class RealEnvironment final : public replica::Environment {
   RealEnvironment(const config::Config& config, const io::EtcdAccess& access);
 
   void keep_interface() const;
+  bool fall_back_on_placeholder();
   dirty::TrackedImage& image();
   dirty::TrackedImage& joiners_image();
   void start_image(Role role, uint64_t epoch);

@@ -114,7 +114,7 @@ class GuestPort {
   // Whether it has such a copy, and the present guest is not of that.
   virtual bool keeps_other_guest_files(const std::string& /*twins*/) { return false; }
   // The guest has ended before its first park, as it does if an update has removed a library.
-  // Chooses an earlier copy for the next, and says whether there is one.
+  // Chooses other files for the next, and says whether there are any.
   virtual bool fall_back_on_kept_files() { return false; }
   virtual Fingerprint guest_fingerprint() = 0;
   // For a guest that starts empty, or is revived: gives it fresh entropy, and keeps no copy.

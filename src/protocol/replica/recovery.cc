@@ -364,14 +364,23 @@ void Recovery::on_loaded() {
 // The disk keeps the old state until it has a whole one of the new server's.
 void Recovery::claim_or_restart() {
   if (knows_later_record()) return fail("Another machine has gone on with the service.");
-  if (step_ != Step::kRestarting && (is_restart_ || is_restart_ordered())) {
+  const bool is_wanted = step_ != Step::kRestarting && (is_restart_ || is_restart_ordered());
+  const bool has_tried =
+      std::exchange(replica_.restart_tried_in, std::nullopt) == record_.value().epoch;
+  if (is_wanted && has_tried) {
+    replica_.environment.log("The server could not be started anew, so the old one goes on.");
+    is_restart_ = false;
+    gives_up_restart_ = true;
+  } else if (is_wanted) {
+    replica_.restart_tried_in = record_.value().epoch;
     is_restart_ = true;
     step_ = Step::kRestarting;
     note_ = "Starting the server anew on its files.";
     replica_.guest.reset();
     replica_.recent_resets = {};
     replica_.environment.hang_up();
-    return replica_.environment.start_guest_on_files();
+    if (!replica_.environment.start_guest_on_files()) fail("The new server cannot be loaded.");
+    return;
   }
   step_ = Step::kClaiming;
   claim();
@@ -391,7 +400,7 @@ Record Recovery::claimed() const {
   next.standby.reset();
   next.reason = is_revival() ? kRevivedReason : kRecoveredReason;
   if (is_restart_) next.reason = kRestartedReason;
-  next.restarts += is_restart_ ? 1 : 0;
+  next.restarts += is_restart_ || gives_up_restart_ ? 1 : 0;
   return next;
 }
 

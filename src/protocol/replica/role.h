@@ -129,6 +129,8 @@ struct Replica {
     size_t outlived = 0;       // entries, in the latest
     bool has_crashed = false;  // likewise
   } replay_tries;
+  // The epoch in which this machine began to start the server anew, until that has loaded.
+  std::optional<uint64_t> restart_tried_in;
   Time replaced_for_disk_at = Time::min();
   Canvass canvass{environment, settings, clocks, last_request_id, session};
 };
