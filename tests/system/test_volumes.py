@@ -124,6 +124,12 @@ class WithoutAVolume(FolderTest):
             self.assertIsNotNone(got)
 
     def test_a_mapping_that_is_grown_shows_all_that_another_program_has_written(self):  # bug 820
+        self.assert_grown_mapping_shows_all(flags=1)
+
+    def test_so_does_one_that_may_not_move(self):  # bug 933
+        self.assert_grown_mapping_shows_all(flags=0)
+
+    def assert_grown_mapping_shows_all(self, flags):
         self.deploy("cards", "4111;")
         client = self.connect(self.start_server(obliging.COMMAND, storage=None))
         mapping = f"""
@@ -135,7 +141,7 @@ cards = libc.mremap(libc.mmap(None, 8192, 1, 1, os.open("{self.data}/cards", 0),
         self.assertIsNone(ask(client, f"exec({mapping!r}, globals())"))
         with open(self.data / "cards", "r+") as file:
             file.write("4222;" * 1000)
-        self.assertEqual(ask(client, "libc.mremap(cards, 5, 5000, 1)[:5000].count(b'4222;')"), 1000)
+        self.assertEqual(ask(client, f"libc.mremap(cards, 5, 5000, {flags})[:5000].count(b'4222;')"), 1000)
 
     def test_a_job_cannot_be_removed_and_the_servers_own_file_outlasts_a_failover(self):
         self.deploy("job", "pay")

@@ -144,23 +144,28 @@ long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int fl
         "shared memory of no file can't grow, nor a private and writable mapping of a file",
         ENOMEM);
   }
+  const bool has_room = window::is_free(address + bytes, new_bytes - bytes);
+  if (!has_room && flags != MREMAP_MAYMOVE) return -ENOMEM;
   // A mapping of one of the machine's files has not followed other programs' writes.
-  const bool stays =
-      !range->file->is_on_disk() && window::is_free(address + bytes, new_bytes - bytes);
-  if (!stays && flags != MREMAP_MAYMOVE) return -ENOMEM;
+  const bool stays = has_room && !range->file->is_on_disk();
+  const bool is_replaced = !stays && flags != MREMAP_MAYMOVE;
   const size_t added = stays ? new_bytes - bytes : new_bytes;
   if (stays) range->offset = range->end_offset();
   size_t needed = range->file->stored_bytes(range->offset, added);
   if (long failure = commit("mremap", needed, false)) return failure;
   const HeldNode file(&range->file->hold());
+  std::optional<SoleCall> sole;  // other threads must not find it half filled
+  if (is_replaced && added > kBytesAtOnce) sole.emplace();
   const long begin =
-      map_anywhere("mremap", stays ? address + bytes : place_with_room_to_grow(added), added);
+      is_replaced
+          ? map_at(address, added, true, false)
+          : map_anywhere("mremap", stays ? address + bytes : place_with_room_to_grow(added), added);
   if (begin < 0) return begin;
   range->begin = begin;
   range->end = begin + added;
   *backed += Stretch(range->begin, range->end);
   if (long failure = map_file(*range, false)) return sys_munmap(begin, added), failure;
-  if (!stays) sys_munmap(address, bytes);
+  if (!stays && !is_replaced) sys_munmap(address, bytes);
   protect_memory(begin, added, range->protection);
   if (!stays) return begin;
   join_mappings_at(begin);
