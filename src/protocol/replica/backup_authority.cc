@@ -145,8 +145,10 @@ void Backup::exchange_places() {
 void Backup::step_aside(const std::string& why) {
   const bool cannot_rejoin =
       guest_was_stopped_ && heartbeat_.enrolled == 0 && switched_over_at_ == Time::min();
-  if (!replica_.session->record().stands_by(replica_.self) || unlike_twin_ || cannot_rejoin)
+  if (!replica_.session->record().stands_by(replica_.self) || unlike_twin_ || cannot_rejoin) {
+    replica_.guest_has_never_run = installer_.confirmed() == 0 && !guest_was_stopped_;
     return become(RoleName::kSpare, why);
+  }
   replica_.primary_heard_at = replica_.clocks.now - (replica_.clocks.awake - heard_at_);
   if (installer_.installing()) return;
   replay_heard_input();

@@ -84,6 +84,9 @@ void Node::change_role() {
   std::optional<RoleName> successor = role_->successor();
   if (!successor) return;
   note_history();
+  std::unique_ptr<Role> before_join = std::exchange(
+      before_join_,
+      *successor == RoleName::kBackup && role_->may_resume() ? std::move(role_) : nullptr);
   role_.reset();
   replica_.input_queue.part_at(replica_.clocks.now);
   replica_.outflow.gate() = {};
@@ -93,7 +96,10 @@ void Node::change_role() {
   replica_.health.on_partner_gone();
   switch (*successor) {
     case RoleName::kSpare:
-      role_ = std::make_unique<Spare>(replica_);
+      role_ =
+          std::exchange(replica_.guest_has_never_run, false) && before_join && before_join->resume()
+              ? std::move(before_join)
+              : std::make_unique<Spare>(replica_);
       break;
     case RoleName::kStandby:
       role_ = std::make_unique<Standby>(replica_);

@@ -97,6 +97,7 @@ struct Replica {
   bool took_over_from_stuck_guest = false;      // likewise
   bool guest_fared_worse = false;               // likewise, by the twin's AnswerGuard
   bool was_left_out_on_trial = false;           // likewise
+  bool guest_has_never_run = false;             // likewise, of a joiner whose guest is sound
   InputQueue input_queue;
   uint64_t replayed_segments = 0;
   RecentResets recent_resets;
@@ -201,6 +202,11 @@ class Role {
   virtual std::optional<Cause> cause_of_trial() const { return std::nullopt; }
   virtual void describe(Status& status) const = 0;
 
+  // A warm spare is kept while it joins. If that fails before any install, resume() has it go on
+  // with its guest and its copy, or returns false if the copy has grown old.
+  virtual bool may_resume() const { return false; }
+  virtual bool resume() { return false; }
+
   // The role that this one has asked to be replaced by. It then gets no more events.
   std::optional<RoleName> successor() const { return successor_; }
 
@@ -215,6 +221,7 @@ class Role {
     replica_.environment.log(why);
     successor_ = role;
   }
+  void stay() { successor_.reset(); }
 
   Replica& replica_;
 

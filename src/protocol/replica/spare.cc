@@ -28,10 +28,12 @@ constexpr Duration kWarmSpareJoinsWithin = 500ms;
 // After a power cut, the other machine whose disk counted has read it, and has little to be sent.
 // A primary that has just come back may turn everyone away at first.
 constexpr Duration kOtherDiskJoinsWithin = 2s;
+constexpr Duration kCopyOutlastsJoinsFor = 10s;
 
 }  // namespace
 
-Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_request_id + 1) {
+// All but the guest's process, and the member that this machine is.
+static void give_up_place(Replica& replica) {
   replica.egress.silence();
   replica.egress.forget_clock();
   replica.health.gateway_probe.forget();
@@ -46,12 +48,35 @@ Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_r
   replica.recent_resets = {};
   replica.secret = {};
   replica.service_clock = {};
-  replica.self = {replica.settings.name, replica.settings.link_address,
-                  random_number(replica.environment), replica.settings.host};
   replica.disk.start_over();
   replica.deploy.output.clear();
   replica.follower.forget();
+}
+
+Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_request_id + 1) {
+  give_up_place(replica);
+  replica.self = {replica.settings.name, replica.settings.link_address,
+                  random_number(replica.environment), replica.settings.host};
   replica.environment.start_guest();
+}
+
+// Joins that keep failing may be the guest's fault, so in the end there is a new one.
+bool Spare::may_resume() const {
+  return replica_.clocks.now < copy_advanced_at_ + kCopyOutlastsJoinsFor;
+}
+
+bool Spare::resume() {
+  if (!may_resume()) return false;
+  give_up_place(replica_);
+  replica_.guest.emplace(replica_.environment, replica_.environment, replica_.secret,
+                         replica_.settings.max_connections);
+  stay();
+  first_request_id_ = replica_.last_request_id + 1;
+  arbiter_heard_at_ = replica_.clocks.awake;
+  read_at_ = Time::min();
+  record_.reset();
+  call_.reset();
+  return true;
 }
 
 Time Spare::advance() {

@@ -30,6 +30,8 @@ class Spare : public Role {
   void on_arbiter_reply(const ArbiterReply& reply) override;
   void on_testimony(const Testimony& testimony) override;
   void testify(Testimony& own) const override { recovery_.testify(own); }
+  bool may_resume() const override;
+  bool resume() override;
   bool may_end() const override { return true; }
   void describe(Status& status) const override;
 
