@@ -67,7 +67,7 @@ set(bare_pair --set machines=2 --set stores=false --set pause_when_alone=false)
 sim_catches(early_input_fed "P6: . threw away the only state" --runs 3000 ${storms})
 sim_catches(early_release "P1: port [0-9]+ was sent (bytes|part of a connection)" --runs 1500)
 set(trio --set machines=3 --set "weather=single faults" --set pause_when_alone=false)
-sim_catches(alone_beside_a_spare "rule 20" --runs 1500 ${trio})
+sim_catches(alone_beside_a_spare "assertion: .: Rule 25" --runs 1500 ${trio})
 sim_catches(standby_never_summoned "rule 20" --runs 6000 ${trio})
 sim_catches(standby_never_rejoins "rule 20"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/spare_dies_in_pairing/2.script)
@@ -77,12 +77,12 @@ sim_catches(standby_awaits_its_backlog "recovery"
 sim_catches(standby_ends_beside_a_joiner "rule 21"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/stop_beside_cold_spare/1.script)
 sim_catches(old_primary_discards_its_guest "rule 21" --runs 1500 ${trio})
-sim_catches(deadline_not_awaited "rule 20" --runs 3000 ${trio})
+sim_catches(deadline_not_awaited "assertion: .: Rule 25" --runs 3000 ${trio})
 sim_catches(sick_standby_never_summoned "rule 20"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/sound_standby_called_sick/1.script)
 sim_catches(welcome_never_lapses "rule 20"
   --runs 100 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/winner_cannot_send_image/1.script)
-sim_catches(overtime_not_awaited "rule 20"
+sim_catches(overtime_not_awaited "assertion: .: Rule 25"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/winner_cannot_send_image/1.script)
 sim_catches(joiner_keeps_the_link "rule 20"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/faulty_joiner_beats_spare/longer.script)

@@ -181,6 +181,7 @@ class Host final : public replica::Environment {
   int64_t wall_clock_ns() override;
   replica::WallClock read_wall_clock() override { return wall_; }
   void log(const std::string& sentence) override;
+  void report_own_bug(const std::string& sentence) override;
   void fail(const std::string& sentence) override;
 
  private:

@@ -489,6 +489,10 @@ void Host::log(const std::string& sentence) {
                  "contract: {} refused a message of its backup's", name());
 }
 
+void Host::report_own_bug(const std::string& sentence) {
+  world_.require(false, "assertion: {}: {}", name(), sentence);
+}
+
 void Host::fail(const std::string& sentence) {
   log(sentence);
   world_.oracle->before_discarding_state(*this);

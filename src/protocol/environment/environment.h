@@ -255,6 +255,10 @@ class Platform {
   virtual WallClock read_wall_clock() = 0;
 
   virtual void log(const std::string& sentence) = 0;
+  // An assertion has failed where to abort could end the last copy. The caller takes the safe way.
+  virtual void report_own_bug(const std::string& sentence) {
+    log(sentence + " That is a bug in Abreast: please report it.");
+  }
   // This replica can't go on. The process ends, with this sentence, before anything else happens.
   virtual void fail(const std::string& sentence) = 0;
 };

@@ -131,7 +131,7 @@ void Backup::keep_session() {
                           (primary_is_sick ? tuning::kSicknessShowsAfter : Duration{});
   // One that is left out on trial counts as sick too, or it would take the service back from a
   // pair that is only slow to form. It still gets its turn if the spare can't reach this machine.
-  session.swap(replica_.eviction(reason, waited, primary_is_sick));
+  replica_.swap_partner_out(replica_.eviction(reason, waited, primary_is_sick));
 }
 
 void Backup::exchange_places() {

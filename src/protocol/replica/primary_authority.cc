@@ -110,7 +110,7 @@ void Primary::go_alone_if_due() {
   rests_until_ = replica_.clocks.now + tuning::kRestAfterFailedPairing;
   if (has_cut() && checkpointer_->last_confirmed() == 0)
     peer_->lose("its first checkpoint came too late");
-  session_.swap(std::move(next));
+  replica_.swap_partner_out(std::move(next));
 }
 
 bool Primary::lets_joiner_cut() const {
@@ -197,7 +197,7 @@ void Primary::keep_backup() {
   if (replica_.has_warm_spare) triage_.on_trying_without(session_.record().backup->name);
   const bool backup_is_sick = controller_.backup_must_go() == Cause::kBackup ||
                               (peer_ && peer_->last_ack().leaving != Leaving::kNo);
-  session_.swap(replica_.eviction(*fault, waited, backup_is_sick));
+  replica_.swap_partner_out(replica_.eviction(*fault, waited, backup_is_sick));
 }
 
 void Primary::repair_rollback() {

@@ -66,6 +66,9 @@ struct Replica {
   bool has_caller() const { return clocks.now < asked_at + tuning::kCallerCountsFor; }
   // The record in which this replica has put its partner out. Output has `waited` that long.
   Record eviction(const std::string& reason, Duration waited, bool partner_is_sick) const;
+  // The gate of rule 25, which each swap that takes a partner out of the record passes. It asserts
+  // that the partner has had its turn to pair. If not, that becomes or stays the standby.
+  void swap_partner_out(Record next);
   // Of a record that has a standby: when the primary waits no longer even for a pair that may yet
   // form. Where nobody may go alone there is no hurry, and so no overtime.
   Time overtime_ends_at() const;
@@ -108,6 +111,7 @@ struct Replica {
   Summoner summoner{environment, clocks, last_request_id};
   Time join_failed_at = Time::min();
   uint64_t join_failed_in_epoch = 0;
+  uint64_t gate_refused_in_epoch = 0;
   Time asked_at = Time::min();                // for its testimony
   std::optional<RestartOrder> restart_order;  // the latest, which may be void
   bool leaving = false;                       // see Node::leave()
