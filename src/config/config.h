@@ -308,6 +308,10 @@ struct Source {
 Config parse_config(const Source& machine, const std::optional<Source>& service = {},
                     Config defaults = {});
 
+// How long a replica that seems sick itself waits before it puts its partner out: at most what the
+// timeouts leave of the time in which a takeover must come.
+Duration self_doubt(const Config& config);
+
 // Where a machine keeps what is to outlast a reboot.
 Path state_folder();
 

@@ -18,6 +18,8 @@ inline constexpr size_t kDefaultMaxConnections = 262144;
 inline constexpr Duration kDefaultCheckpointSpacing = 5ms;
 inline constexpr Duration kDefaultHeartbeat = 10ms;
 inline constexpr Duration kDefaultPeerTimeout = 100ms;
+// See Triage. A partner that is well takes over, or goes alone, well within half of this.
+inline constexpr Duration kLongestSelfDoubt = 600ms;
 inline constexpr Duration kDefaultGuestTimeout = 300ms;
 inline constexpr Duration kDefaultLagLimit = 80ms;
 inline constexpr Duration kDefaultTouchInterval = 250ms;
@@ -76,6 +78,7 @@ struct Settings {
   Duration heartbeat = kDefaultHeartbeat;
   Duration peer_timeout = kDefaultPeerTimeout;
   Duration guest_timeout = kDefaultGuestTimeout;
+  Duration self_doubt = kLongestSelfDoubt;  // see config::self_doubt()
   bool drains_fast = false;
   Duration lag_limit = kDefaultLagLimit;
   // How often each replica of a pair rewrites the record.

@@ -114,10 +114,6 @@ inline constexpr Duration kCopierIsLoadedAfter = 40ms;
 
 // Telling who is sick: see triage.h.
 
-// A partner that is well takes over, or goes alone, well within the first of these. With the
-// second, a replica whose partner is dead still acts before clients' third repeat.
-inline constexpr Duration kDoubtfulReplicaWaits = 300ms;
-inline constexpr Duration kSickReplicaWaits = 600ms;
 // A backup that has not taken over by then, though it was asked to, can't.
 inline constexpr Duration kTakeoverComesWithin = 500ms;
 // Three probes of the gateway.

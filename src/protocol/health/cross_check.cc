@@ -27,7 +27,7 @@ bool CrossCheck::is_possible() const {
 void CrossCheck::vouch() {
   if (!is_possible() || clocks_.awake < vouched_at_ + kVouchEvery) return;
   // The backup would hold the pings that were not bounced against its own card.
-  if (clocks_.awake < kept_a_ping_at_ + tuning::kSickReplicaWaits) return;
+  if (clocks_.awake < kept_a_ping_at_ + kLongestSelfDoubt) return;
   vouched_at_ = clocks_.awake;
   const wire::MacAddress backup = partner_.value_or(wire::MacAddress{});
   frame_.clear();

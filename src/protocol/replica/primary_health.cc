@@ -78,8 +78,7 @@ void Primary::vouch_for_itself() {
   const Time now = replica_.clocks.now;
   const bool proof_stands =
       std::exchange(backup_was_silent_, peer_->is_silent()) && is_proven_well_;
-  const bool is_due =
-      now > peer_->lease_until() && now < peer_->lease_until() + tuning::kSickReplicaWaits;
+  const bool is_due = now > peer_->lease_until() && now < peer_->lease_until() + kLongestSelfDoubt;
   is_proven_well_ = is_due && (proof_stands || (triage_.is_well() && is_not_the_one_to_lose_ip()));
   if (is_proven_well_) replica_.health.cross_check.vouch();
 }
