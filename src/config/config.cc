@@ -268,7 +268,9 @@ void check_timing(Document& file, const Config& config) {
 Duration self_doubt(const Config& config) {
   const Duration period =
       config.service.mode == Mode::kPeriodic ? config.checkpoint.period : Duration{};
-  const Duration silence = config.timing.peer_timeout + 2 * config.timing.heartbeat;
+  const replica::Settings pair{.heartbeat = config.timing.heartbeat,
+                               .peer_timeout = config.timing.peer_timeout};
+  const Duration silence = std::max(pair.peer_timeout, pair.least_patience()) + 2 * pair.heartbeat;
   return std::min<Duration>(
       kLongestTakeover - kTakeoverTakes - config.arbiter.timeout - period - silence,
       replica::kLongestSelfDoubt);

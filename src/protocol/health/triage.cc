@@ -217,7 +217,8 @@ Duration Triage::shared_forbearance() const {
                   tuning::kLongestBeforeTakeover);
 }
 
-// A machine that stands still as a whole looks dead, so only its past speaks for it.
+// A machine that stands still as a whole looks dead, so beyond a hiccup only its past speaks for
+// it.
 Duration Triage::primarys_forbearance() const {
   return partner_is_only_held_up() ? tuning::kLongestForbearance
                                    : bearable(partners_longest_pause());

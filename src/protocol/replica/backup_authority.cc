@@ -52,9 +52,11 @@ void Backup::on_guest_lost(const std::string& how) {
 
 // A little longer than the primary waits, so that when only the link fails, it is the one to stay.
 Duration Backup::patience_left() const {
+  const Time primary_waits_until =
+      std::max(bears_silence_until_, heard_at_ + replica_.settings.least_patience());
   const Time until = installer_.last_cut() == 0
                          ? heard_at_ + tuning::kResyncBearsSilenceFor
-                         : std::max(bears_silence_until_ + 2 * replica_.settings.heartbeat,
+                         : std::max(primary_waits_until + 2 * replica_.settings.heartbeat,
                                     heard_at_ + forbearance_);
   return until - replica_.clocks.awake;
 }

@@ -93,7 +93,8 @@ Time Peer::beat(uint64_t checkpoint, Heartbeat news, Time grant_until) {
   }
   if (member_) {
     // Or a backup whose acks are being lost would take over, just because the primary is patient.
-    const Duration forborne = std::max(own_forbearance_ - timeout, Duration{});
+    const Duration forborne =
+        std::max(own_forbearance_ - std::max(timeout, settings_.least_patience()), Duration{});
     const Duration unheard = std::clamp<Duration>(unheard_for() - forborne, 0s, 1min);
     news.sent_ns = now.time_since_epoch().count();
     news.unheard_ms = static_cast<uint16_t>(unheard / 1ms);

@@ -11,7 +11,11 @@ namespace abreast::replica {
 constexpr Duration kNotServingOnceStuckFor = 2s;
 
 void Primary::bear_pauses() {
-  if (peer_) peer_->bear_at_least(triage_.shared_forbearance(), triage_.primarys_forbearance());
+  if (!peer_) return;
+  // Before its first cut a joiner is borne for longer, but must not be cut while it is silent.
+  const Duration hiccup = has_cut() ? replica_.settings.least_patience() : Duration{};
+  peer_->bear_at_least(triage_.shared_forbearance(),
+                       std::max(triage_.primarys_forbearance(), hiccup));
 }
 
 void Primary::examine() {
