@@ -179,11 +179,11 @@ bool Standby::may_end() const {
 void Standby::rejoin() {
   if (!guest_is_at_rest()) return bring_guest_to_rest();
   if (call_ != Call::kNone ||
-      replica_.clocks.now < std::max(called_at_, replica_.join_failed_at) + kDialEvery)
+      replica_.clocks.now < std::max(dialled_at_, replica_.join_failed_at) + kDialEvery)
     return;
   call_ = Call::kDialled;
   link_free_since_.reset();
-  called_at_ = replica_.clocks.now;
+  called_at_ = dialled_at_ = replica_.clocks.now;
   replica_.environment.dial(session_.record().primary.address);
 }
 

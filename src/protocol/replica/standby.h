@@ -74,6 +74,7 @@ class Standby : public Role {
   const bool is_on_trial_;
   Call call_ = Call::kNone;
   Time called_at_ = Time::min();
+  Time dialled_at_ = Time::min();
   uint64_t summoned_in_epoch_ = 0;
   Time wrote_at_ = Time::min();
   Time wrote_before_at_ = Time::min();
