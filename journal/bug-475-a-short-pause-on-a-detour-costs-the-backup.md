@@ -5,8 +5,10 @@ Found by: one fresh seed. The script fails with 1 of 200 seeds.
 **How it shows.** The only client loses 8% of its packets, so the backup's answers take a detour through the primary. The backup then stands still for 96 ms, which a pair should bear.
 As it wakes it is put out, because "the network had no room for a detour", though no network is full. Nothing is lost.
 
-**Cause.** The controller drops a backup at once if it is on a detour while the network counts as congested. Presumably the acks that the pause had delayed passed for a queue. That step was not traced.
+**Cause.** The controller drops a backup at once if it is on a detour while the network counts as congested. The acks that the pause had delayed passed for a queue, since they were left out of the round trip only after a silence of the whole timeout.
 
-**Open.** No fix was tried.
+**Fix.** They are now left out after half of it. `NorAreThoseOfAShorterPause` in [triage_test.cc](../src/protocol/replica/triage_test.cc) shows that.
+
+**Open.** The script still failed with 1 of 400 seeds. There the network counted as full only from 40 ms after the backup had woken.
 
 **Test.** `NorIfThatBackupPausesOnItsDetour` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

@@ -684,6 +684,13 @@ TEST_F(SickMachine, AndItsLateAcksAreNotTakenForAFullNetwork) {
   for (int step = 0; step < 100; ++step, pair.run(1ms)) ASSERT_FALSE(a().status().congested);
 }
 
+TEST_F(SickMachine, NorAreThoseOfAShorterPause) {
+  b().kernel_runs = b().frozen = true;
+  pair.run(85ms);
+  b().frozen = false;
+  for (int step = 0; step < 100; ++step, pair.run(1ms)) ASSERT_FALSE(a().status().congested);
+}
+
 TEST_F(SickMachine, AndATakeoverJustAfterItIsAsQuickAsAny) {
   b().kernel_runs = b().frozen = true;
   pair.run(350ms);
