@@ -130,7 +130,7 @@ bool Standby::primary_pauses() const {
 
 // A spare that lived would have paired with the primary by now, or summoned this replica. After a
 // claim it must first start a guest.
-bool Standby::seeks_turn() const {
+bool Standby::seeks_turn(Duration within) const {
   if (!would_claim() || replica_.settings.pause_when_alone) return false;
   const StandbyPlace& place = session_.record().standby.value();
   if (place.is_sick && !is_on_trial_) return false;
@@ -138,7 +138,7 @@ bool Standby::seeks_turn() const {
   const Duration spares_turn =
       place.is_sick ? tuning::kLeastTurn
                     : std::max(half_window, tuning::kLeastTurn) + kSummonsIsLateAfter;
-  return replica_.clocks.now > session_.epoch_began_at() + spares_turn;
+  return replica_.clocks.now + within > session_.epoch_began_at() + spares_turn;
 }
 
 bool Standby::link_is_free() const {
@@ -151,7 +151,9 @@ void Standby::ask_after_joiner() {
   if (!replica_.leaving) may_have_had_joiner_at_ = replica_.clocks.awake;
   const bool may_leave_only_copy =
       replica_.leaving && replica_.settings.pause_when_alone && !disk_counts();
-  if (!(seeks_turn() || may_leave_only_copy) || replica_.clocks.now < next_question_) return;
+  // In a short window it would otherwise give way before it knew that it could reach its primary.
+  const bool turn_is_near = seeks_turn(/*within=*/is_on_trial_ ? 0ms : kSummonsIsLateAfter);
+  if (!(turn_is_near || may_leave_only_copy) || replica_.clocks.now < next_question_) return;
   next_question_ =
       replica_.clocks.now + (replica_.leaving ? kAskAfterJoinerEvery : kAskForLinkEvery);
   replica_.environment.ask_machine(++replica_.last_request_id, session_.record().primary.address);

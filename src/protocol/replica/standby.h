@@ -52,7 +52,7 @@ class Standby : public Role {
   void claim(const std::string& reason);
   bool primary_pauses() const;
   bool gives_way() const;
-  bool seeks_turn() const;  // as the primary's joiner
+  bool seeks_turn(Duration within = {}) const;  // as the primary's joiner
   bool link_is_free() const;
   Duration patience() const;  // with its call
   void rejoin();

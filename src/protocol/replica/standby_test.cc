@@ -188,6 +188,19 @@ TEST_F(StandbyBehindACutLink, ButKeepsNobodyWaitingIfItHearsNoMachine) {
   EXPECT_LT(stands_by_for(/*spare_calls=*/false), tuning::kPairingDeadline + 50ms);
 }
 
+TEST_F(StandbyTest, AStandbyGetsItsTurnAlsoInTheShortWindowOfALateVerdict) {
+  start(Warmth::kWarm);
+  b().frozen = a().arbiter_cut = true;
+  pair.run(750ms);
+  a().arbiter_cut = false;
+  ASSERT_TRUE(comes_to_stand_by("B"));
+  ASSERT_EQ(record().standby->window_ms, 400U);
+  pair.run(20ms);
+  b().frozen = false;
+  ASSERT_TRUE(pair.run_until([&] { return !record().standby; }));
+  EXPECT_TRUE(record().backup);
+}
+
 TEST_F(StandbyTest, APrimaryThatIsSlowForAMomentKeepsItsCopyWhileTheSpareWarms) {
   start(Warmth::kWarming);
   a().guest_hung = true;
