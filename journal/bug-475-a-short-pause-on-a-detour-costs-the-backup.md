@@ -9,6 +9,6 @@ As it wakes it is put out, because "the network had no room for a detour", thoug
 
 **Fix.** They are now left out after half of it. `NorAreThoseOfAShorterPause` in [triage_test.cc](../src/protocol/replica/triage_test.cc) shows that.
 
-**Open.** The script still failed with 1 of 400 seeds. There the network counted as full only from 40 ms after the backup had woken.
+**Open.** The script still fails with 1 of 1,500 seeds, and with 2 if the pause lasts only 1 ms. So the losses alone can make the network count as full. How they do was not traced.
 
 **Test.** `NorIfThatBackupPausesOnItsDetour` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
