@@ -11,7 +11,7 @@
 
 It doesn't apply if `peer_timeout_ms` is below its default, as in the fast profile.
 
-**What went wrong on the way.** At first it applied to a joiner too, which was then cut though it had been silent for 150 ms. It now begins with the first cut.
+**What went wrong on the way.** At first it applied to a joiner too, which was then cut though it had been silent for 150 ms. From the first cut on, it still let in a joiner behind a full queue, in 50 of 60 runs of one overload. It now begins with the enrolment.
 A primary that is patient leaves that time out when it tells its backup how long it has heard nothing. For this patience, which both share, it must not, or a backup whose acks are lost would send its probes only after its lease had ended.
 
 **Cost.** Each silent death is noticed 70 ms later. A request that died with the primary in its last moments can so miss the client's first repeat, at 0.2 s, and wait for the second, at 0.6.

@@ -12,8 +12,9 @@ constexpr Duration kNotServingOnceStuckFor = 2s;
 
 void Primary::bear_pauses() {
   if (!peer_) return;
-  // Before its first cut a joiner is borne for longer, but must not be cut while it is silent.
-  const Duration hiccup = has_cut() ? replica_.settings.least_patience() : Duration{};
+  // A joiner has no place to lose, and one that is so late is probably behind a queue.
+  const Duration hiccup =
+      session_.record().backup ? replica_.settings.least_patience() : Duration{};
   peer_->bear_at_least(triage_.shared_forbearance(),
                        std::max(triage_.primarys_forbearance(), hiccup));
 }
