@@ -119,7 +119,7 @@ sim_catches(torn_checkpoint "P1" --runs 1500)
 sim_catches(lost_page "image" --runs 1500)
 sim_catches(backup_page_kept "image" --runs 1500)
 sim_catches(version_before_lines "image" --runs 9000)
-sim_catches(stale_spare_believed "image" --runs 9000)
+sim_catches(stale_spare_believed "image" --runs 1000 --script ${aims}/spare_oversleeps.script)
 sim_catches(leftovers_forgotten "image" --runs 9000)
 sim_catches(standbys_changes_ignored "image"
   --runs 3000 --script ${aims}/standby_rejoins.script)
