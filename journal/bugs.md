@@ -180,7 +180,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 152 | [A backup whose link port failed after a pause took over from a sound primary](a-pair-outranks-a-lone-replica.md#the-problem) | fixed, with a warm spare |
 | 153 | [etcd gave its status only to root, and a restoration went unnoticed](bug-153-etcd-gave-its-status-only-to-root.md) | fixed |
 | 154, 155 | [A dying primary was copied over its twin, and a failing twin counted as protection](bug-154-a-dying-primary-was-copied-over-its-twin.md) | **open**, wholly or in part |
-| 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | **open**, wholly or in part |
+| 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | fixed |
 | 169 | [Debian's kernel refused the fault log to the packaged service](bug-169-debians-kernel-refused-the-fault-log.md) | fixed |
 | 156 | [A server's `fsync` succeeded and saved nothing](a-redo-log-of-the-shadow.md) | fixed |
 | 157 | [A server that only queried an SQLite file never saw a change](one-owner-for-each-path.md#the-problem) | fixed |
@@ -197,7 +197,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 213 | [With storage, a server stands still at half of a machine](bug-213-a-storing-server-stands-still-at-half-a-machine.md) | **open**, wholly or in part |
 | 210 | [No disk could serve once etcd had lost the record](bug-210-no-disk-could-serve-once-etcd-had-lost-the-record.md) | fixed |
 | 211 | [A disk that has lost its last writes can serve](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md) | **open**, wholly or in part |
-| 215 | [A forged SYN can end a connection after a failure](bug-215-a-forged-syn-can-end-a-connection-after-a-failure.md) | **open**, wholly or in part |
+| 215 | [A forged SYN can end a connection after a failure](bug-215-a-forged-syn-can-end-a-connection-after-a-failure.md) | fixed |
 | 216 | [One client that loses packets costs a sound backup](bug-216-a-lossy-client-costs-the-backup.md) | fixed |
 | 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | fixed |
 | 220 | [A stored RST acknowledges a byte that the state lacks](bug-220-a-stored-reset-acknowledges-too-much.md) | fixed |
@@ -312,8 +312,8 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 683 | [Some refused calls were not named](bug-683-some-refusals-went-unnamed.md) | fixed |
 | 740 | [A revoked certificate's links stayed up](bug-740-a-revoked-certificates-links-stayed-up.md) | fixed |
 | 741 | [A lock on one of the machine's files excludes no other program](bug-741-locks-on-the-machines-files-exclude-nobody.md) | **open**, wholly or in part |
-| 742 | [A sealed vDSO went unnoticed](bug-742-a-sealed-vdso-went-unnoticed.md) | **open**, wholly or in part |
-| 743 | [The process that parses strangers' frames could become root](bug-743-the-parser-of-frames-could-become-root.md) | **open**, wholly or in part |
+| 742 | [A sealed vDSO went unnoticed](bug-742-a-sealed-vdso-went-unnoticed.md) | fixed |
+| 743 | [The process that parses strangers' frames could become root](bug-743-the-parser-of-frames-could-become-root.md) | fixed |
 | 752 | [In a fleet, a replica whose guest had died took the warm spare's place](bug-752-a-crashed-replica-took-the-warm-spares-place.md) | fixed |
 | 776 | [An earlier build's store could not be run](bug-776-an-earlier-builds-store-could-not-be-run.md) | fixed |
 | 777 | [Renamed machines could not be revived](bug-777-renamed-machines-could-not-be-revived.md) | fixed |
@@ -352,9 +352,9 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 820 | [A mapping that grew in place missed another program's bytes](bug-820-a-grown-mapping-missed-appended-bytes.md) | fixed |
 | 830 | [A slow primary is blamed, but goes late](bug-830-a-slow-primary-is-blamed-but-goes-late.md) | **open**, wholly or in part |
 | 604 | [The main load has no slack for a crowded host](bug-604-the-main-load-has-no-slack-for-a-crowded-host.md) | **open**, wholly or in part |
-| 606 | [Timeouts that can't keep the bound are accepted](bug-606-timeouts-that-miss-the-bound-are-accepted.md) | **open**, wholly or in part |
+| 606 | [Timeouts that can't keep the bound are accepted](bug-606-timeouts-that-miss-the-bound-are-accepted.md) | fixed |
 | 831 | [Overlapping SACK blocks were read in two ways](bug-831-overlapping-sack-blocks-were-read-two-ways.md) | fixed |
-| 700 | [A failed join costs a spare its warmth](bug-700-a-failed-join-costs-a-spare-its-warmth.md) | **open**, wholly or in part |
+| 700 | [A failed join costs a spare its warmth](bug-700-a-failed-join-costs-a-spare-its-warmth.md) | fixed |
 | 753 | [One spare warms two pairs of one host](bug-753-one-spare-warms-two-pairs-of-one-host.md) | **open**, wholly or in part |
 | 760 | [Four distant downloads kept every joiner out](bug-760-downloads-kept-every-joiner-out.md) | fixed |
 | 761 | [A deploy slowed a distant download a hundredfold](bug-761-a-deploy-crippled-downloads.md) | fixed |
@@ -376,5 +376,16 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 821 | [Every cut stalled a guest with many page tables](bug-821-every-cut-stalled-a-sparse-guest.md) | fixed |
 | 823 | [A slow handler passed the rehearsal](bug-823-a-slow-handler-passed-the-rehearsal.md) | fixed |
 | 824 | [A restart with a missing program ended the service](bug-824-a-restart-with-a-missing-program-ended-the-service.md) | **open**, wholly or in part |
-| 794 | [A periodic job still fails over](bug-794-a-periodic-job-still-fails-over.md) | **open**, wholly or in part |
+| 794 | [A periodic job still fails over](bug-794-a-periodic-job-still-fails-over.md) | fixed |
 | 832 | [A client is left waiting after a run of crashes](bug-832-a-client-is-left-waiting-after-a-run-of-crashes.md) | **open**, wholly or in part |
+| 840 | [A faulty spare's summonses kept the standby from dialling](bug-840-a-spares-summonses-kept-the-standby-from-dialling.md) | fixed |
+| 841 | [A standby gave way before it had asked for its turn](bug-841-a-standby-gave-way-before-it-had-asked.md) | fixed |
+| 911 | [Bugs 911 and 912: a program that could not load ended every machine](bug-911-a-program-that-could-not-load-ended-every-machine.md) | fixed |
+| 925 | [A narrow digest lets a hang be copied](bug-925-a-narrow-digest-lets-a-hang-be-copied.md) | fixed |
+| 926 | [A switchover stalled name lookups](bug-926-a-switchover-stalled-lookups.md) | fixed |
+| 929 | [A crash trial freed a sound machine's locks](bug-929-a-crash-trial-freed-locks.md) | fixed |
+| 930 | [A surge of requests freed a sound machine's locks](bug-930-a-surge-freed-locks.md) | fixed |
+| 931 | [A late copy repeated a datagram](bug-931-a-late-copy-repeated-a-datagram.md) | fixed |
+| 932 | [An excused job is copied](bug-932-an-excused-job-is-copied.md) | fixed |
+| 933 | [A mapping of one of the machine's files could not grow in place](bug-933-a-mapping-could-not-grow-in-place.md) | fixed |
+| 934 | [A surge timed healthy clients out](bug-934-a-surge-timed-clients-out.md) | fixed |
