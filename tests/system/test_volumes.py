@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import json
 import os
+import select
 import shutil
 import sqlite3
 import subprocess
@@ -119,9 +120,35 @@ class WithoutAVolume(FolderTest):
         client = self.connect(self.start_server(obliging.COMMAND, storage=None))
         fcntl.lockf(self.enterContext(open(self.data / "cards.db", "a")), fcntl.LOCK_EX)
         got = ask(client, f"__import__('fcntl').lockf(open('{self.data}/cards.db'), {fcntl.LOCK_SH | fcntl.LOCK_NB})")
-        self.assertIn(got, (None, "EAGAIN", "ENOLCK"))
-        with self.known_bug(741):
-            self.assertIsNotNone(got)
+        self.assertEqual(got, "EAGAIN")
+
+    def test_the_servers_locks_keep_writers_out_through_two_failovers(self):  # bug 741
+        self.deploy("cards.db", "a whole commit")
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client, file = self.connect(lab), self.enterContext(open(self.data / "cards.db", "a"))
+        ask(client, f"exec(\"import fcntl; file = open('{self.data}/cards.db')\", globals())")
+
+        def is_free(lock):
+            try:
+                return lock(file, fcntl.LOCK_EX | fcntl.LOCK_NB) is None
+            except BlockingIOError:
+                return False
+
+        locks = fcntl.lockf, fcntl.flock
+        for lock in locks:
+            lock(file, fcntl.LOCK_EX)
+            client.sendall(f"fcntl.{lock.__name__}(file, fcntl.LOCK_SH)".encode())
+            self.assertEqual(select.select([client], [], [], 0.3)[0], [])
+            lock(file, fcntl.LOCK_UN)
+            self.assertEqual(client.recv(99), b"None")
+        for _ in range(2):  # The second survivor has the locks only from a checkpoint.
+            lab.wait_protected()
+            lab.kill("primary")
+            self.assertEqual([is_free(lock) for lock in locks], [False, False])
+            lab.restart()
+        for lock in locks:
+            self.assertIsNone(ask(client, f"fcntl.{lock.__name__}(file, fcntl.LOCK_UN)"))
+            lab.wait_for("the lock to go", lambda _: is_free(lock))
 
     def test_a_mapping_that_is_grown_shows_all_that_another_program_has_written(self):  # bug 820
         self.assert_grown_mapping_shows_all(flags=1)
