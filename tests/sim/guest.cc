@@ -190,7 +190,7 @@ void Guest::take_packet(Bytes record) {
   });
   bool known = found != connections.end();
 
-  if (segment.is_datagram()) return world_.count("datagrams that a guest was given");
+  if (segment.is_datagram()) return take_datagram(segment.payload);
   if (segment.flags == wire::kTooBigFlags) {
     if (known && found->incarnation == header.incarnation) dirty(*found).tcp.take_too_big(segment);
     return;
