@@ -306,10 +306,7 @@ TEST(Scripted, ANewBackupTakesNoOfferOfWindowBack) {
   support::known_bug(217, [&] { EXPECT_EQ(failure, ""); });
 }
 
-TEST(Scripted, NorDoesTheSegmentAfterARepeatedSynAck) {
-  const std::string failure = failure_of("window_rounded_back", kWindowIsTakenBack);
-  support::known_bug(472, [&] { EXPECT_EQ(failure, ""); });
-}
+TEST(Scripted, NorDoesTheSegmentAfterARepeatedSynAck) { expect_to_pass("window_rounded_back"); }
 
 TEST(Scripted, ABackupMayStopThoughTheLastPingsWereLost) { expect_to_pass("stop_after_pings_end"); }
 
