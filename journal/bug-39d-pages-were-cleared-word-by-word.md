@@ -12,15 +12,13 @@ What the server unmaps is now protected until it is used again. A server may hav
 4,096 gaps are protected at a time, apart from the server's own limit on protected ranges. A touch in a further one still goes unnoticed, and what it
 stores is cleared before that is mapped again.
 
-Later the gaps were given all the room that the server's protected ranges leave, which is 28,672 in all. The highest gap gives way when the server needs a range.
+**Open,** for the further gaps.
 
-**Open,** beyond that number. Each gap splits the window's mapping twice, so Linux's default limit allows no more, where a bare server may have 65,000.
-
-| option, judged by reasoning | |
+| option | |
 |---|---|
-| Fail the `munmap`, as Linux does at its limit | `free` ignores that, so a sound server would leak, for the sake of one that touches what it has freed. |
-| Really unmap a gap | It only doubles the number, and each reuse would have to register the stretch for tracking again, on each core. |
-| Guard markers in the page tables (`MADV_GUARD_INSTALL`) | They have no limit, but shared memory takes them only from Linux 6.15, which no Debian release has. The image would also need a list of them without a bound. |
+| Give the gaps all the room that the server's ranges leave, 28,672 in all | Built, and [taken back](bug-950-many-gaps-stalled-clients.md). Each gap splits the window's mapping twice, so even that falls short of the 65,000 that a bare server may have. |
+| Fail the `munmap`, as Linux does at its limit | Not built. `free` ignores that, so a sound server would leak, for the sake of one that touches what it has freed. |
+| Guard markers in the page tables (`MADV_GUARD_INSTALL`) | Not built. They have no limit, but shared memory takes them only from Linux 6.15. The image would also need a list of them without a bound. |
 
 At first each other core lifted the whole of a changed range and protected it again, which made `memory_checks` ten times as slow on several cores. Each now
 changes only what differs.
@@ -29,6 +27,6 @@ changes only what differs.
 threads, as `mprotect` does.
 
 **The test.** `check_clearing_at_one_stroke` in `tests/guest/memory_checks.cc`, and `InAFolder.ATouchOfWhatWasUnmappedFaults`, on one core, on three, and
-on bare Linux. `SoDoesOneInTheLastOfThousandsOfGaps` has up to 28,000 gaps, and `SoDoesOneInMoreGapsThanTheRuntimeHasMappingsFor` is expected to fail.
+on bare Linux. The further gaps are **open**, and `SoDoesOneInTheLastOfThousandsOfGaps` is expected to fail.
 
 Found by: outside testing.

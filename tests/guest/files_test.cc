@@ -1404,16 +1404,8 @@ TEST_F(InAFolder, ATouchOfWhatWasUnmappedFaults) {
 }
 
 TEST_F(InAFolder, SoDoesOneInTheLastOfThousandsOfGaps) {
-  for (const std::string check : {"many_gaps", "most_gaps", "much_unmapped"}) {
-    EXPECT_EQ(Driver(in_volume({"coherence_checks", check})).run_to_exit(), "exited with status 0")
-        << check;
-    EXPECT_EQ(run_bare("coherence_checks " + check), 0) << check;
-  }
-}
-
-TEST_F(InAFolder, SoDoesOneInMoreGapsThanTheRuntimeHasMappingsFor) {
-  const std::string end = Driver(in_volume({"coherence_checks", "too_many_gaps"})).run_to_exit();
-  EXPECT_EQ(run_bare("coherence_checks too_many_gaps"), 0);
+  const std::string end = Driver(in_volume({"coherence_checks", "many_gaps"})).run_to_exit();
+  EXPECT_EQ(run_bare("coherence_checks many_gaps"), 0);
   EXPECT_THAT(end, testing::AnyOf("exited with status 0", "exited with status 3"));
   support::known_bug(39, [&] { EXPECT_EQ(end, "exited with status 0"); });
 }

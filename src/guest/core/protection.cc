@@ -91,15 +91,13 @@ bool change(const Range& changed) {
   if (!old.empty()) add({changed.end, old.back().end, old.back().protection});
   const size_t unmapped = unmapped_ranges - std::ranges::count_if(old, is_unmapped) +
                           std::ranges::count_if(std::span(pieces).first(count), is_unmapped);
+  if (unmapped > kMaxUnmappedRanges) {
+    // Unless this is a new one, it would split one in two. That one is given up instead.
+    return !is_unmapped(changed) && change({old.front().begin, old.front().end, kReadWrite}) &&
+           change(changed);
+  }
   const size_t mapped = wanted.count - old.size() + count - unmapped;
   if (mapped > kMaxProtectedRanges) return false;
-  if (mapped + unmapped > kMaxListedRanges) {
-    if (is_unmapped(changed)) return false;
-    // The highest gap makes room, since that moves the least of the list.
-    const std::span all = wanted.used();
-    const Range& gap = *std::find_if(all.rbegin(), all.rend(), is_unmapped);
-    return change({gap.begin, gap.end, kReadWrite}) && change(changed);
-  }
 
   // As on Linux, every thread obeys the change before the call returns.
   cores::stop_others();

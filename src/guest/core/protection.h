@@ -19,9 +19,9 @@ namespace abreast::guest {
 inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
 inline constexpr size_t kMaxProtectedRanges = row_of(Limit::kProtectedRanges).most;
-// Stretches that the server has unmapped are in the list too, so that a touch faults. They have all
-// the room that its own ranges leave. Together they stay within Linux's limit on mappings.
-inline constexpr size_t kMaxListedRanges = kMaxProtectedRanges + 4096;
+// Stretches that the server has unmapped are in the list too, so that a touch faults. They don't
+// count towards its limit. Together the two stay within Linux's limit on a process's mappings.
+inline constexpr size_t kMaxUnmappedRanges = 4096;
 
 struct ProtectedRanges {
   struct Range {
@@ -35,7 +35,7 @@ struct ProtectedRanges {
   std::span<Range> used() { return {ranges.data(), count}; }
 
   size_t count;
-  std::array<Range, kMaxListedRanges> ranges;  // in order, and none overlap
+  std::array<Range, kMaxProtectedRanges + kMaxUnmappedRanges> ranges;  // in order, and none overlap
 };
 
 // All of these take whole pages of the image.
