@@ -17,7 +17,8 @@ class Collector {
   explicit Collector(World& world) : world_(world) {}
 
   void on_made(const Host& host, const Advice& advice);
-  // Says whether it was a datagram. Each is answered by a numbered one, which no guest may get twice.
+  // Says whether it was a datagram. Each is answered by a numbered one, which no guest may get
+  // twice.
   bool on_frame(const Host& sender, const wire::Frame& frame);
   // Call it once nothing is held.
   void check_none_is_missing();

@@ -199,7 +199,8 @@ long StoredFile::lock_records(int command, struct flock& request) {
   }
   auto held = node_.record_locks.find_conflict(wanted);
   request.l_type = F_UNLCK;
-  if (!held && node_.is_on_disk()) request = disk_locks::find_conflict(node_, wanted).value_or(request);
+  if (!held && node_.is_on_disk())
+    request = disk_locks::find_conflict(node_, wanted).value_or(request);
   if (!held) return 0;
   request = {.l_type = held->type,
              .l_whence = SEEK_SET,

@@ -84,7 +84,8 @@ void follow(Node& node) {
   kernel(SYS_flock, file->fd, first_from(node.whole_locks, 0) ? LOCK_SH | LOCK_NB : LOCK_UN);
   int64_t at = 0;
   while (const std::optional<RangeLocks::Range> held = first_from(node.record_locks, at)) {
-    if (held->first > at) set_records(*file, {.first = at, .last = held->first - 1, .type = F_UNLCK});
+    if (held->first > at)
+      set_records(*file, {.first = at, .last = held->first - 1, .type = F_UNLCK});
     set_records(*file, *held);
     if (held->last == INT64_MAX) return;
     at = held->last + 1;
