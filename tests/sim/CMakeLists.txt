@@ -24,7 +24,7 @@ sim_test(sick_machines --sick --runs 2600)
 sim_test(deploys --set deploys=true --runs 1000)
 set(with_datagrams --set datagrams=true --set dialling_ports=10000)
 sim_test(datagrams ${with_datagrams} --runs 500)
-set(shared_datagrams ${with_datagrams} --set both_hear=true --set weather=calm
+set(shared_datagrams ${with_datagrams} --set both_hear=true --set periodic=false --set weather=calm
   --set duplicate_percent=0 --set "between_switchovers=300 ms")
 sim_test(shared_datagrams ${shared_datagrams} --runs 200)
 set(storms --set storms=true --set periodic=false --set fast_timing=false --set nondeterministic=true)
