@@ -7,6 +7,7 @@
 **Cause.** A spare took any pair that had none, whatever its hosts, and no copy ever moved.
 
 **Fix.** Of two pairs that share a host, a spare leaves one to another spare that lives, has the file and the room, and warms no pair of that host. Each spare now publishes its room. If the other has not begun within 10 s, the first takes the pair back, and tries that spare again after 30 s, 4 minutes and so on.
+A spare that had lost the race for a pair also shunned it for 30 s, even once the winner had died, and no longer does. That was found by a wrong guess: the new test failed because it had put a spare on the primary's host.
 
 Never keeping both would be simpler. But with a single spare, one pair would then answer alone after any failure of its own, which is commoner than the loss of a host.
 The grace of a cold spare stays: without it that one could win the claim from a warm one.

@@ -200,7 +200,7 @@ class WarmSpares(FleetTest):
             self.assertEqual(lab.wait_protected()["pairs"]["pair2"]["backup"], next_spare)
 
     def test_two_pairs_of_one_host_get_a_spare_each(self):
-        lab = self.start_lab(["m3:machine.host=m1"], pairs=2, spares=2)
+        lab = self.start_lab(["m2:machine.host=m1"], pairs=2, spares=2)
         first, late = sorted(lab.status()["spares"])
         lab.fault(f"kill {late}")
         self.wait_warm_spares(lab, first, [first, first])

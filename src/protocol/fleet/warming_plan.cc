@@ -112,6 +112,13 @@ bool WarmingPlan::Fleet::could_take(const Presence& spare, const std::string& se
                               [&](const auto& copy) { return share_host(service, copy.first); });
 }
 
+bool WarmingPlan::Fleet::has_fed_spare(const std::string& service) const {
+  return std::ranges::any_of(spares, [&](const auto& entry) {
+    const Copies& copies = entry.second.copies;
+    return copies.contains(service) && !copies.at(service).empty();
+  });
+}
+
 bool WarmingPlan::leaves_to_another(Time now, const std::string& service, const Fleet& fleet) {
   if (std::ranges::none_of(copies_,
                            [&](const auto& copy) { return fleet.share_host(service, copy.first); }))
@@ -131,6 +138,12 @@ bool WarmingPlan::leaves_to_another(Time now, const std::string& service, const 
 void WarmingPlan::choose(Time now, const Sight& sight, const Fleet& fleet) {
   std::vector<std::string> choices;
   for (const auto& [service, pair] : fleet.pairs) {
+    // A pair that turns this spare away for another's sake has given no cause to shun it.
+    if (copies_.contains(service) && sight.copies.at(service).empty() &&
+        !pair.primary.spare.empty()) {
+      copies_[service].fed_at = now;
+      if (fleet.has_fed_spare(service)) copies_.erase(service);
+    }
     if (copies_.contains(service)) {
       // One at a time, since the other spare may have a use for only one.
       if (now < next_move_ || !leaves_to_another(now, service, fleet)) continue;

@@ -59,6 +59,7 @@ class WarmingPlan {
   };
   struct Fleet {
     bool share_host(const std::string& service, const std::string& other) const;
+    bool has_fed_spare(const std::string& service) const;
     bool could_take(const Presence& spare, const std::string& service) const;
 
     std::map<std::string, Pair> pairs;       // those that are protected, by service

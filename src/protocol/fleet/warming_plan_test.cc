@@ -116,6 +116,16 @@ TEST_F(WarmingBesideAnother, LeavesNothingToOneThatIsFullOrDead) {
   EXPECT_EQ(run_for(5s).size(), 3);
 }
 
+TEST_F(Warming, SoonTakesAPairThatItLostToASpareWhichHasGone) {
+  add_pair("a", 1);
+  EXPECT_EQ(run_for(1s, ""), Services{"a"});
+  add_pair("a", 1, kWarm);
+  other_spare = {.copies = {{"a", kWarm}}};
+  EXPECT_EQ(run_for(8s, ""), Services{});
+  add_pair("a", 1);
+  EXPECT_EQ(run_for(3s), Services{"a"});
+}
+
 TEST_F(Warming, EndsTheLargestCopyWhenMemoryRunsShort) {
   add_pair("large", 16);
   add_pair("small", 1);
