@@ -5,6 +5,7 @@ import os
 import shutil
 import tempfile
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lab import redis_server
@@ -145,6 +146,22 @@ class WithTheLog(RestartTest):
         result = lab.abreast("a", "restart", "--yes")
         self.assertEqual(result.returncode, 1)
         self.assertIn("the old one is back", result.stderr)
+        self.debit(client, range(3))
+
+    def test_so_does_one_that_fails_slowly_while_a_client_dials(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        flaw = f"import os, time; os.listdir('{folder}') and (time.sleep(3), os._exit(1))"
+        lab = self.start([*obliging.COMMAND[:-1], flaw + obliging.SERVER])
+        client = self.open_ledger(lab)
+        os.mkdir(f"{folder}/mistake")
+        before = lab.status()
+        with ThreadPoolExecutor() as pool:
+            restart = pool.submit(lab.abreast, "a", "restart", "--yes", "--timeout", "25")
+            lab.wait_for("the new server", lambda now: now["epoch"] > before["epoch"], 20)
+            with contextlib.suppress(OSError):
+                self.connect(lab, timeout_s=0.5)
+            self.assertIn("the old one is back", restart.result().stderr)
         self.debit(client, range(3))
 
     def test_as_configured_with_a_missing_program_is_refused_and_harms_nothing(self):

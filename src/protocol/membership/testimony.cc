@@ -29,6 +29,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   json.at("awaited_restoration").get_to(testimony.awaited_restoration);
   json.at("acquaintances").get_to(testimony.acquaintances);
   testimony.restarted_in = json.value("restarted_in", uint64_t{0});
+  testimony.is_deaf = json.value("deaf", false);
   testimony.answers = json.value("answers", false);
   testimony.is_protected = json.value("protected", false);
   testimony.would_claim = json.value("would_claim", false);
@@ -49,6 +50,7 @@ std::string encode_testimony(const Testimony& testimony) {
   if (testimony.has_lost_record) json["record_lost"] = true;
   if (testimony.stored) json["stored"] = *testimony.stored;
   if (testimony.restarted_in != 0) json["restarted_in"] = testimony.restarted_in;
+  if (testimony.is_deaf) json["deaf"] = true;
   if (testimony.answers) json["answers"] = true;
   if (testimony.is_undecided) json["undecided"] = true;
   if (testimony.makes_way) json["makes_way"] = true;

@@ -34,6 +34,7 @@ struct Testimony {
   std::optional<std::pair<uint64_t, int64_t>> last_read;
   bool disk_is_ahead = false;  // it has a checkpoint of an epoch that the arbiter has forgotten
   std::optional<Versions> versions;
+  bool is_deaf = false;       // it is a primary whose server has no listener just now
   uint64_t restarted_in = 0;  // the epoch in which its server was started anew, once that is saved
 };
 

@@ -366,6 +366,9 @@ void Primary::on_guest_output(const Output& output) {
   bool is_resent = guest_.consumed() + 1 == resend_batch_ && !replica_.outflow.discards();
   if (is_resent && !replica_.egress.may_release() && !owed_batch_)
     owed_batch_ = wire::Batch::kResend;
+  if (!has_listened_ && (output.report.is_datagram() ||
+                         (output.report.has(wire::kSyn) && !output.report.has(wire::kAck))))
+    way_back_ends_at_ = Time::min();
   replica_.recent_resets.note(output.report, replica_.clocks.now);
   if (replica_.crash_trial.is_under_way()) replica_.crash_trial.on_output(output.report);
   if (before_our_time && output.report.kind != lockstep::Report::Kind::kClosed) return;

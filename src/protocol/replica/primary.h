@@ -40,7 +40,10 @@ class Primary : public Role {
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   void on_testimony(const Testimony& testimony) override;
-  void testify(Testimony& own) const override { own.has_joiner = peer_ && is_pairing(); }
+  void testify(Testimony& own) const override {
+    own.has_joiner = peer_ && is_pairing();
+    own.is_deaf = !is_listening_;
+  }
   bool prepare_to_revive() override;
   bool request_checkpoint(Overwrite overwrite) override;
   bool give(const wire::Order& order) override;
@@ -158,6 +161,12 @@ class Primary : public Role {
     return is_pairing() ? checkpoint::Throttle::kNone : controller_.resync_throttle();
   }
   bool started() const { return guest_.consumed() >= first_batch_; }
+  // A server that was started anew may yet fail to, and the disks have the old one until a
+  // checkpoint replaces that. One that dials, or takes very long, may be waiting for its output to
+  // leave.
+  bool keeps_way_back() const {
+    return !has_listened_ && first_epoch_ != 0 && replica_.clocks.now < way_back_ends_at_;
+  }
   bool serving() const { return replica_.egress.may_release() && started() && has_listened_; }
 
   // Health, in primary_health.cc.
@@ -240,6 +249,8 @@ class Primary : public Role {
   const uint64_t first_batch_;
   bool founding_;
   bool has_listened_;
+  static constexpr Duration kServerListensWithin = 20s;
+  Time way_back_ends_at_ = replica_.clocks.now + kServerListensWithin;
   bool knows_table_;  // or the guest has been asked to report every connection
   wire::FileAnswer file_answer_;
   bool has_new_answer_ = false;  // which no batch has had yet

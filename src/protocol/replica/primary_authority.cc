@@ -253,7 +253,7 @@ std::optional<std::string> Primary::peer_fault() const {
 }
 
 bool Primary::accepts_link() const {
-  if (deploy_.holds_guest()) return false;
+  if (deploy_.holds_guest() || keeps_way_back()) return false;
   // A new service's resync would stand still until its first checkpoint was on the disk.
   if (session_.record().disks.empty() && replica_.disk.saved().state == DiskHealth::kCatchingUp)
     return false;

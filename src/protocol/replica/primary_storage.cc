@@ -160,7 +160,7 @@ Time Primary::next_save() const {
 // Until a joiner's first cut, checkpoints go to this machine's disk alone. A server that is still
 // filling its memory is spared the tracking, unless somebody waits.
 bool Primary::saves_alone() const {
-  return replica_.settings.stores && !has_cut() && started() &&
+  return replica_.settings.stores && !has_cut() && started() && !keeps_way_back() &&
          replica_.clocks.now >= may_save_at_ &&
          (has_listened_ || !replica_.outflow.gate().empty() || last_cut_.batch != 0);
 }
