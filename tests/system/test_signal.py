@@ -127,6 +127,21 @@ class Signal(ServerTest):
         self.assertIn("was not given", reload(lab).stderr)
         self.assertEqual(ask(client, "1"), 1)
 
+    def assert_each_is_refused(self, handlers):
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client = self.connect(lab, 30)
+        self.assertIsNone(ask(client, "exec('import ctypes, gc, signal, socket', globals())"))
+        before = lab.wait_protected()
+        for handler, why in handlers.items():
+            self.assertEqual(ask(client, f"[signal.signal(1, lambda *_: {handler}), 0][1]"), 0)
+            self.assertIn(why, reload(lab).stderr)
+            self.assertEqual(ask(client, "1"), 1)
+        self.assertEqual(lab.wait_protected()["epoch"], before["epoch"])
+
+    def test_one_that_would_crash_the_server_costs_no_failover(self):
+        crashes = "os.abort()", "ctypes.string_at(8)", "signal.raise_signal(9)"
+        self.assert_each_is_refused(dict.fromkeys(crashes, "would end the server"))
+
     def test_nginx_is_not_reloaded(self):
         site = self.enterContext(Site())
         lab = self.start_server(site.command, set=site.settings, storage=None)

@@ -55,6 +55,7 @@ void remember_signal(uint64_t id) {
 // The host rolls the guest back afterwards, so its process must outlast the server's end.
 void rehearse_signal(int signal) {
   if (is_unhandled(signal)) return;
+  is_rehearsing = true;
   server_phase = ServerPhase::kEnding;
   send_from_manager(signal);
 }
