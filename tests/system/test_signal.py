@@ -37,10 +37,10 @@ def reloads(connection):
     return int(connection.recv(10))
 
 
-def reload(lab):
+def reload(lab, *options):
     machine = lab.status()["primary"]
     program = lab.state().nodes[machine].command[0]
-    return lab.run_on(machine, [program, "signal", "HUP", lab.layout.configuration(machine)])
+    return lab.run_on(machine, [program, "signal", "HUP", *options, lab.layout.configuration(machine)])
 
 
 class Signal(ServerTest):
@@ -141,6 +141,15 @@ class Signal(ServerTest):
     def test_one_that_would_crash_the_server_costs_no_failover(self):
         crashes = "os.abort()", "ctypes.string_at(8)", "signal.raise_signal(9)"
         self.assert_each_is_refused(dict.fromkeys(crashes, "would end the server"))
+
+    def test_one_that_has_been_given_is_not_refused_when_its_id_is_repeated(self):
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client = self.connect(lab, 30)
+        handle = "__import__('signal').signal(1, lambda *_: os._exit(1) if heard else heard.append(1))"
+        self.assertEqual(ask(client, f"[heard := [], {handle}][0]"), [])
+        for _ in range(2):
+            self.assertIn("has been given", reload(lab, "--id", "7").stdout)
+            self.assertEqual(ask(client, "heard"), [1])
 
     def test_nginx_is_not_reloaded(self):
         site = self.enterContext(Site())
