@@ -130,7 +130,7 @@ class Signal(ServerTest):
     def assert_each_is_refused(self, handlers):
         lab = self.start_server(obliging.COMMAND, storage=None)
         client = self.connect(lab, 30)
-        self.assertIsNone(ask(client, "exec('import ctypes, gc, signal, socket', globals())"))
+        self.assertIsNone(ask(client, "exec('import ctypes, signal', globals())"))
         before = lab.wait_protected()
         for handler, why in handlers.items():
             self.assertEqual(ask(client, f"[signal.signal(1, lambda *_: {handler}), 0][1]"), 0)
@@ -141,6 +141,15 @@ class Signal(ServerTest):
     def test_one_that_would_crash_the_server_costs_no_failover(self):
         crashes = "os.abort()", "ctypes.string_at(8)", "signal.raise_signal(9)"
         self.assert_each_is_refused(dict.fromkeys(crashes, "would end the server"))
+
+    def test_one_that_would_end_or_deafen_the_server_much_later_is_refused(self):
+        self.assert_each_is_refused(
+            {
+                "threading.Timer(90, os._exit, [0]).start()": "would end the server",
+                "([threading.Event().wait(1) for _ in range(20)], os._exit(0))": "would end the server",
+                "threading.Timer(5, listener.close).start()": "without a listener",
+            }
+        )
 
     def test_one_that_has_been_given_is_not_refused_when_its_id_is_repeated(self):
         lab = self.start_server(obliging.COMMAND, storage=None)
