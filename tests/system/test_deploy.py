@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import select
 import shutil
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -471,6 +472,16 @@ class ChangedMachines(DeployTest):
 class LargeDeploys(DeployTest):
     storage = "none"
     cores = 4
+
+    def test_an_idle_service_outlives_a_build_that_dies_of_its_first_request(self):
+        lab = self.start_lab(guest=storing())
+        client = self.connect(lab, 30)
+        self.assertEqual(ask(client, "os.write(ledger, b'900')"), 3)
+        lab.wait_protected()
+        lab.deploy(storing("eval = lambda _: os._exit(3)"), *PATIENT)
+        client.sendall(b"os.pread(ledger, 9, 0)")
+        with self.known_bug(641):
+            self.assertTrue(select.select([client], [], [], 2)[0])
 
     def test_a_volumes_size_does_not_add_to_the_stall(self):
         (self.root / "history").write_bytes(os.urandom(1 << 20) * 100)
