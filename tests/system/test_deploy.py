@@ -384,6 +384,20 @@ class StoringServer(DeployTest):
         self.assertEqual(ask(self.client, closing), 0)
         self.assert_rolled_back(self.lab.deploy(storing(), *PATIENT), "left 1 of its connections")
 
+    def test_a_stored_memfd_can_be_mapped_at_its_old_address(self):
+        libc = (
+            "import ctypes as c, mmap; map = c.CDLL(None).mmap;"
+            "map.restype = c.c_long; map.argtypes = [c.c_long] * 6;"
+        )
+        ask(self.client, f"exec({libc!r}, globals())")
+        address = ask(self.client, "os.ftruncate(ledger, 1 << 24) or map(0, 1 << 24, 3, 1, ledger, 0)")
+        without_replacing = 0x100001
+        for first in "pass", "mmap.mmap(5, 4096).close()":
+            self.lab.wait_protected()
+            self.deploy(self.lab, storing(f"{libc}{first}; at = map({address}, 1 << 24, 3, {without_replacing}, 5, 0)"))
+            self.assertEqual(ask(self.client, "at"), address)
+            self.assertEqual(ask(self.client, "c.string_at(at, 3)"), b"900")
+
     def test_files_keep_their_inode_numbers_and_none_is_used_twice(self):
         def numbers(names):
             return ask(self.client, f"[os.fstat(os.open('{self.root}/' + n, os.O_CREAT)).st_ino for n in {names!r}]")

@@ -173,9 +173,11 @@ long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int fl
 }
 
 // The address of what the last build left, if that has or can grow to have just those bytes; or 0.
-uintptr_t claim_in_place(StoredFile& file, int64_t offset, size_t bytes) {
+// It must be at `address`, unless that is 0.
+uintptr_t claim_in_place(StoredFile& file, int64_t offset, size_t bytes, uintptr_t address) {
   const Mapping* left = find_unclaimed_mapping(file.node(), offset, kPageBytes);
   if (left == nullptr || left->offset != offset || left->end - left->begin > bytes) return 0;
+  if (address != 0 && left->begin != address) return 0;
   const Stretch stretch(left->begin, left->end);
   const size_t added = bytes - length(stretch);
   if (added > 0 && (!window::is_free(stretch.upper(), added) || !within_own_limits(added, 0) ||
@@ -214,11 +216,13 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   }
   // What the last build left goes by way of its file only if the new mapping can't hold it, since
   // it would then count as a file's.
-  const bool takes_over = file != nullptr && shared && protection == kReadWrite &&
-                          !has_claimed_mapping(file->node(), offset, bytes);
-  if (takes_over && !fixed) {
-    if (const uintptr_t kept = claim_in_place(*file, offset, bytes)) return kept;
-  }
+  const bool can_hold = file != nullptr && shared && protection == kReadWrite &&
+                        !has_claimed_mapping(file->node(), offset, bytes);
+  if (const uintptr_t kept =
+          can_hold ? claim_in_place(*file, offset, bytes, fixed ? address : 0) : 0)
+    return kept;
+  // A state with pointers needs its old addresses, so whatever is left there must first make way.
+  const bool takes_over = can_hold && (address == 0 || !maps_files(address, bytes));
   while (const Mapping* left = file != nullptr && !takes_over
                                    ? claim_mapping(file->node(), offset, bytes)
                                    : nullptr) {
