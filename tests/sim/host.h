@@ -110,6 +110,7 @@ class Host final : public replica::Environment {
   void hang_up() override;
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
   uint64_t control_acknowledged() override;
+  bool control_has_ended() const override;
   void start_sending_image(uint64_t epoch) override;
   void throttle_resync(checkpoint::Throttle throttle) override;
   void prepare_cut() override;
@@ -224,6 +225,7 @@ class Host final : public replica::Environment {
 
     std::shared_ptr<Link> link;
     bool link_down = false;
+    bool control_has_ended = false;
     uint64_t acknowledged = 0;
     std::optional<uint64_t> follows_in;  // an epoch
     Term term = kNoTerm;                 // in which it releases as a primary

@@ -199,7 +199,7 @@ void Host::hang_up() {
   end_copier();
   if (process.tracker && !process.expects_warm_joiner && !settings_.stores)
     process.tracker->stop_tracking();
-  process.link_down = process.is_fed = false;
+  process.link_down = process.control_has_ended = process.is_fed = false;
   if (auto link = std::exchange(process.link, nullptr)) act([this, link] { link->close(index_); });
 }
 

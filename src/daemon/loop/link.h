@@ -26,6 +26,7 @@ class Link {
   void hang_up();
   void send(replica::Channel channel, std::initializer_list<Bytes> message);
   uint64_t control_acknowledged() const;
+  bool has_ended(replica::Channel channel) const;
 
   // What `image` gives must last until hang_up(). If it throws, or this machine lacks anything else
   // that the image needs, the link goes down: this may be the only replica, and must serve on.

@@ -92,6 +92,7 @@ class RealEnvironment final : public replica::Environment {
     link_.send(channel, message);
   }
   uint64_t control_acknowledged() override { return link_.control_acknowledged(); }
+  bool control_has_ended() const override { return link_.has_ended(replica::Channel::kControl); }
 
   void start_sending_image(uint64_t epoch) override { start_image(Role::kSender, epoch); }
   void throttle_resync(checkpoint::Throttle throttle) override { link_.throttle_resync(throttle); }

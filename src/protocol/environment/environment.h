@@ -166,6 +166,9 @@ class LinkPort {
   // Rises as the other machine's kernel acknowledges the control channel, which it does even while
   // its replica is kept from running.
   virtual uint64_t control_acknowledged() = 0;
+  // A link is down once any of its connections has ended. Until the control channel has too, its
+  // messages are still delivered.
+  virtual bool control_has_ended() const { return true; }
   // Asks any machine for its Node::testimony(), whatever links either has. It may never come.
   virtual void ask_machine(uint64_t id, const std::string& address) = 0;
   // The least round trip that the link's handshakes took, or 0 if that isn't known.

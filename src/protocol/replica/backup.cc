@@ -53,6 +53,8 @@ bool Backup::on_message(const Message& message) {
   bool old_news = message.epoch + 1 == epoch_ || std::holds_alternative<Promoted>(message.body);
   if (old_news) return switched_over_at_ != Time::min();
   if (message.epoch != epoch_) return false;
+  if (const auto* suspects = std::get_if<CrashSuspects>(&message.body))
+    return replica_.crash_trial.inherit(suspects->timing, suspects->turns);
   if (!agreeing() || link_lost_) return true;
   if (std::holds_alternative<GuestLost>(message.body)) {
     replica_.egress.silence();
@@ -63,8 +65,6 @@ bool Backup::on_message(const Message& message) {
     on_heartbeat(*heartbeat);
     return true;
   }
-  if (const auto* suspects = std::get_if<CrashSuspects>(&message.body))
-    return replica_.crash_trial.inherit(suspects->timing, suspects->turns);
   if (const auto* ping = std::get_if<Ping>(&message.body)) {
     replica_.egress.ping(*ping);
     return true;

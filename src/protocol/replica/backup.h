@@ -178,6 +178,7 @@ class Backup : public Role, private lockstep::Outlet {
   Time cut_off_at_ = Time::min();  // when it last heard neither the primary nor the arbiter
   Heartbeat heartbeat_;
   std::optional<std::string> link_lost_;
+  Time last_words_by_ = Time::min();  // by the awake clock
   std::optional<std::string> unlike_twin_;
   std::optional<wire::FileQuestion> file_question_;  // it waits until the image is whole
   bool guest_was_stopped_ = false;

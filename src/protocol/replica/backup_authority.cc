@@ -12,6 +12,8 @@ constexpr Duration kUrgentTouchEvery = 10ms;
 constexpr Duration kDeferFor = 500ms;
 // The primary's call to the arbiter may have hung just before that came back, for 300 ms.
 constexpr Duration kDeferAfterOutageFor = 400ms;
+// CrashSuspects, which the end of another of the link's connections may have overtaken.
+constexpr Duration kLastWordsComeWithin = 30ms;
 constexpr Duration kQuietBeforeLeaving = 100ms;
 // A new feed first offers the whole image by its hashes.
 constexpr Duration kSpareIsWarmAgainWithin = 20s;
@@ -41,7 +43,9 @@ void Backup::take_lease(const Heartbeat& heartbeat) {
 
 void Backup::on_link_down(const std::string& reason) {
   replica_.egress.silence();
-  if (!link_lost_) link_lost_ = "the link to the primary was lost: " + reason;
+  if (link_lost_) return;
+  link_lost_ = "the link to the primary was lost: " + reason;
+  if (replica_.settings.stores) last_words_by_ = replica_.clocks.awake + kLastWordsComeWithin;
 }
 
 void Backup::on_guest_lost(const std::string& how) {
@@ -197,6 +201,8 @@ bool Backup::prepare_to_revive() {
 // after as long again.
 bool Backup::defers_to_primary() {
   if (!replica_.health.triage.may_put_out()) return true;
+  if (replica_.clocks.awake < last_words_by_ && !replica_.environment.control_has_ended())
+    return true;
   if (heartbeat_.health != Health::kHealthy) return false;
   if (!link_lost_ && replica_.clocks.awake < cut_off_at_ + kDeferAfterOutageFor) return true;
   const bool is_sick = replica_.health.gateway_probe.reach() == GatewayProbe::Reach::kCutOff ||

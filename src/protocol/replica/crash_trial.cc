@@ -69,6 +69,7 @@ bool CrashTrial::has_just_deadlocked(const wire::Consumed& consumed) {
 
 void CrashTrial::begin(Stage stage) {
   stage_ = stage == Stage::kTurns && turns_.empty() ? Stage::kIdle : stage;
+  if (stage_ == Stage::kIdle) timing_ = {};
   given_ = 0;
   awaited_batch_.reset();
   no_input_since_.reset();
@@ -79,21 +80,25 @@ void CrashTrial::begin(Stage stage) {
 }
 
 void CrashTrial::on_guest_lost(Death death) {
-  if (stage_ == Stage::kIdle) {
-    indict(death);
+  if (stage_ == Stage::kIdle || stage_ == Stage::kInherited) {
+    // An inherited trial may lack suspects, so it is kept only if it knows more than this replica.
+    const bool has_evidence =
+        !turns_.empty() && (turns_.front().blame > 0 || turns_.front().is_sentence);
+    if (!has_evidence && !unsaved_.empty()) indict(death);
   } else if (stage_ == Stage::kTurns) {
     Turn& turn = turns_.front();
     const int blame = death == Death::kCrash ? kBlameOfCrash : kBlameOfUnexplainedDeath;
     turn.blame = turn.has_one_sender() ? turn.blame + blame : kBlameOfUnexplainedDeath;
     // If the last checkpoint had the cause already, it must have the time to show again.
     timing_.no_input_for_ns = 2 * (clocks_.awake - proven_at_).count();
-  } else if (stage_ != Stage::kInherited) {
+  } else {
     backoff_ = std::clamp(2 * backoff_, kFirstBackoff, kLongestBackoff);
     crashes_by_itself_ += death == Death::kCrash ? 1 : 0;
     if (!turns_.empty()) turns_.front().blame = 0;
   }
   could_wake_ = false;
   died_at_ = clocks_.now;
+  death_ = death;
   unsaved_ = {};
   begin(Stage::kDown);
 }

@@ -51,8 +51,9 @@ class CrashTrial {
   // The service has gone on elsewhere, or has been started anew.
   void dismiss();
 
-  // A backup whose twin doesn't run outlives a crash, and takes the trial over with the service.
-  // It gets only the first turns. inherit() returns false for nonsense.
+  // A backup whose twin has yet to run the input outlives a crash, and takes the trial over with
+  // the service. It gets only the first turns. inherit() returns false for nonsense.
+  bool follows_crash() const { return stage_ == Stage::kDown && death_ == Death::kCrash; }
   Buffer hand_on() const;
   const Timing& timing() const { return timing_; }
   bool inherit(const Timing& timing, Bytes turns);
@@ -131,6 +132,7 @@ class CrashTrial {
 
   bool could_wake_ = false;  // this guest, after its last batch
   Time died_at_{};
+  Death death_ = Death::kUnexplained;
   Duration backoff_{};
   int crashes_by_itself_ = 0;     // in a row
   int convictions_in_a_row_ = 0;  // each soon after the last

@@ -253,8 +253,8 @@ struct Summons {};
 // Its last words, so that the other doesn't blame the link when that closes.
 struct GuestLost {};
 
-// From a primary whose guest is dying of input that no twin has seen. It replaces any earlier one:
-// see CrashTrial::hand_on().
+// From a primary whose guest may be dying of its input. It replaces any earlier one: see
+// CrashTrial::hand_on().
 struct CrashSuspects {
   CrashTrial::Timing timing;
   Bytes turns;

@@ -237,8 +237,10 @@ void Primary::try_next_suspect() {
 }
 
 // Or the client's repeat would crash one machine after another, each of which has a backup by then.
+// Even a twin that runs may hear of the death before it has had the fatal batch.
 void Primary::hand_on(const CrashTrial& trial) {
-  if (!peer_ || !has_cut() || (batcher_.mirroring() && !twin_rests() && !has_handed_on_trial_))
+  const bool twin_runs = batcher_.mirroring() && !twin_rests();
+  if (!peer_ || !has_cut() || (twin_runs && !trial.follows_crash() && !has_handed_on_trial_))
     return;
   const Buffer turns = trial.hand_on();
   if (std::exchange(has_handed_on_trial_, !turns.empty()) || !turns.empty())
