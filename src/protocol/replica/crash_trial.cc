@@ -273,7 +273,7 @@ void CrashTrial::judge_first_turn() {
 
 // The guest takes a RST only at the very byte that it expects. Unless it has said which that is,
 // one of those segments began there. It then answers an ACK as it would any stranger's, which tells
-// the client.
+// the client. A dial takes only a RST that acknowledges its SYN.
 void CrashTrial::convict(UnsavedPackets packets) {
   const wire::Segment last = packets.back().segment();
   platform_.log(fmt::format("What {}:{} sent has crashed the server twice, so it is to be {}.",
@@ -288,7 +288,7 @@ void CrashTrial::convict(UnsavedPackets packets) {
     wire::append_packet(packets.back().bytes, exact);
   }
   turns_.push_front({with_only(wire::kAck, {packets.back()}), true});
-  turns_.push_front({with_only(wire::kRst, packets), true});
+  turns_.push_front({with_only(wire::kRst | wire::kAck, packets), true});
   ++connections_reset_;
   if (clocks_.now > std::exchange(convicted_at_, clocks_.now) + kConvictionIsRecentFor)
     convictions_in_a_row_ = 0;
