@@ -23,6 +23,7 @@ constexpr Duration kLongestRunWithNoInput = 5s;
 constexpr Duration kFirstBackoff = 250ms;
 constexpr Duration kLongestBackoff = 30s;
 constexpr int kCrashesOfHopelessState = 3;
+constexpr Duration kSegmentsLiveFor = 2min;  // RFC 9293
 
 constexpr int kConvictionsThatCastDoubt = 3;
 constexpr Duration kConvictionIsRecentFor = 5min;
@@ -183,6 +184,10 @@ void CrashTrial::take_up_inherited(uint64_t batch) {
 
 bool CrashTrial::state_cannot_go_on() const {
   return crashes_by_itself_ >= kCrashesOfHopelessState;
+}
+
+bool CrashTrial::expects_return() const {
+  return follows_crash() && clocks_.now < died_at_ + kSegmentsLiveFor;
 }
 
 void CrashTrial::acquit_through(uint64_t batch) {

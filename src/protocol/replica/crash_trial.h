@@ -63,6 +63,8 @@ class CrashTrial {
   // For a spare. A state that dies by itself is tried less and less often.
   Time may_recover_at() const { return died_at_ + backoff_; }
   bool state_cannot_go_on() const;
+  // So what clients send meanwhile is worth keeping.
+  bool expects_return() const;
   // The state that has come back has had that batch, and lived.
   void acquit_through(uint64_t batch);
   void on_recovered();

@@ -15,6 +15,11 @@ class Spare : public Role {
   explicit Spare(Replica& replica);
 
   Time advance() override;
+  // It drops those that it wants. A client whose repeat is dropped waits as long again.
+  bool wants_packets() override {
+    return !replica_.crash_trial.expects_return() || !replica_.input_queue.has_room();
+  }
+  bool awaits_probes() const override { return true; }
   void on_guest_output(const Output& output) override {
     if (RollForward* replay = recovery_.replay()) replay->on_guest_output(output);
   }
