@@ -35,6 +35,8 @@ Backup::Backup(Replica& replica)
   replica.kept_guest ? replica.environment.start_receiving_beside_guest(epoch_)
                      : replica.environment.start_receiving_image(epoch_);
   send(Hello{replica.self, terms_of(replica.settings)});
+  if (const Offenders& offenders = replica.crash_trial.offenders(); offenders.added() > 0)
+    send(Convictions{offenders.convictions()});
 }
 
 Backup::~Backup() {

@@ -25,13 +25,6 @@ constexpr Duration kLongestBackoff = 30s;
 constexpr int kCrashesOfHopelessState = 3;
 constexpr Duration kSegmentsLiveFor = 2min;  // RFC 9293
 
-constexpr int kConvictionsThatCastDoubt = 3;
-constexpr Duration kConvictionIsRecentFor = 5min;
-constexpr int kCrashesBeforeBar = 3;
-constexpr Duration kCrashesCountFor = 1h;
-constexpr Duration kFirstBar = 1min;  // it doubles with each further crash
-constexpr int kMostDoublings = 5;
-
 // This crosses the link, and the packet follows it.
 struct HandedPacket {
   uint64_t batch = 0;
@@ -295,22 +288,11 @@ void CrashTrial::convict(UnsavedPackets packets) {
   turns_.push_front({with_only(wire::kAck, {packets.back()}), true});
   turns_.push_front({with_only(wire::kRst | wire::kAck, packets), true});
   ++connections_reset_;
-  if (clocks_.now > std::exchange(convicted_at_, clocks_.now) + kConvictionIsRecentFor)
-    convictions_in_a_row_ = 0;
-  ++convictions_in_a_row_;
-
-  std::erase_if(offenders_, [&](const auto& each) {
-    return clocks_.now > each.second.last_at + kCrashesCountFor;
-  });
-  Offender& offender = offenders_[last.source.value];
-  offender.last_at = clocks_.now;
-  // A switchover or a power cut may have come before the last sentence was carried out.
-  const std::pair place(last.source_port, packets.back().segment().sequence.value);
-  if (std::exchange(offender.last_place, place) == place) return;
-  if (++offender.crashes < kCrashesBeforeBar) return;
-  const Duration bar =
-      kFirstBar * (1 << std::min(offender.crashes - kCrashesBeforeBar, kMostDoublings));
-  offender.barred_until = clocks_.now + bar;
+  const bool is_new = offenders_.add({.client = last.source,
+                                      .sequence = packets.back().segment().sequence.value,
+                                      .port = last.source_port});
+  const Duration bar = offenders_.bar_of(last.source);
+  if (!is_new || bar == Duration{}) return;
   platform_.log(fmt::format("{} keeps crashing the server, so it can open no connection for {} s.",
                             last.source.text(), bar / 1s));
 }
@@ -323,19 +305,6 @@ void CrashTrial::soften(const UnsavedPackets& sentence) {
   if (sentence.front().segment().has(wire::kRst))
     softer.insert(softer.end(), sentence.begin(), sentence.end());
   turns_.push_front({std::move(softer), true});
-}
-
-// Clients that are barred can't show that it still crashes.
-bool CrashTrial::keeps_convicting() const {
-  const auto is_barred = [&](const auto& each) { return bars({each.first}); };
-  return (convictions_in_a_row_ >= kConvictionsThatCastDoubt &&
-          clocks_.now < convicted_at_ + kConvictionIsRecentFor) ||
-         std::ranges::any_of(offenders_, is_barred);
-}
-
-bool CrashTrial::bars(wire::Ipv4Address client) const {
-  const auto found = offenders_.find(client.value);
-  return found != offenders_.end() && clocks_.now < found->second.barred_until;
 }
 
 }  // namespace abreast::replica

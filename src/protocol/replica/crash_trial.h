@@ -13,11 +13,11 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/environment.h"
 #include "protocol/lockstep/report.h"
+#include "protocol/replica/offenders.h"
 #include "protocol/replica/unsaved_input.h"
 
 namespace abreast::replica {
@@ -79,11 +79,9 @@ class CrashTrial {
   void on_awaited_batch_saved();
   // A checkpoint after that batch could hold the turn's input half done, and crash for ever.
   bool is_too_soon_to_save(const wire::Consumed& consumed, int64_t stamp_ns) const;
-  // New connections from a client that keeps crashing the server are ignored for a while.
-  bool bars(wire::Ipv4Address client) const;
-  // So many have lately been reset that the fault may be the state's. Only an operator can tell.
-  bool keeps_convicting() const;
 
+  Offenders& offenders() { return offenders_; }
+  const Offenders& offenders() const { return offenders_; }
   uint64_t recoveries() const { return recoveries_; }
   uint64_t connections_reset() const { return connections_reset_; }
 
@@ -101,12 +99,6 @@ class CrashTrial {
     int blame = 0;             // for the deaths in it
 
     bool has_one_sender() const { return packets.front().sender == packets.back().sender; }
-  };
-  struct Offender {
-    int crashes = 0;
-    std::pair<uint16_t, uint32_t> last_place;  // its port, and the byte of the reset
-    Time last_at{};
-    Time barred_until = Time::min();
   };
 
   void begin(Stage stage);
@@ -130,15 +122,13 @@ class CrashTrial {
   Time proven_at_{};
   Timing timing_;
   std::optional<Time> no_input_since_;
-  std::map<uint32_t, Offender> offenders_;  // by their addresses; one at most for each crash
+  Offenders offenders_{clocks_};
 
   bool could_wake_ = false;  // this guest, after its last batch
   Time died_at_{};
   Death death_ = Death::kUnexplained;
   Duration backoff_{};
-  int crashes_by_itself_ = 0;     // in a row
-  int convictions_in_a_row_ = 0;  // each soon after the last
-  Time convicted_at_{};
+  int crashes_by_itself_ = 0;  // in a row
   uint64_t recoveries_ = 0;
   uint64_t connections_reset_ = 0;
 };

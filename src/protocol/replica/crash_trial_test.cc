@@ -216,15 +216,15 @@ TEST_F(CrashTrialTest, TakesADeadlockForACrashOnlyIfItBeginsWithUnsavedInput) {
 
 TEST_F(CrashTrialTest, BarsAClientForAWhileAfterItsThirdCrash) {
   for (uint16_t port : {1, 2, 3}) {
-    EXPECT_FALSE(trial_.bars(kClient));
+    EXPECT_FALSE(trial_.offenders().bars(kClient));
     feed(port);
     die();
     run({port});
   }
-  EXPECT_TRUE(trial_.bars(kClient));
-  EXPECT_FALSE(trial_.bars({8}));
+  EXPECT_TRUE(trial_.offenders().bars(kClient));
+  EXPECT_FALSE(trial_.offenders().bars({8}));
   clocks_.now += 1min;
-  EXPECT_FALSE(trial_.bars(kClient));
+  EXPECT_FALSE(trial_.offenders().bars(kClient));
 }
 
 TEST_F(CrashTrialTest, GivesUpOnlyOnAStateThatCrashesWithNoInput) {
@@ -250,7 +250,7 @@ TEST_F(CrashTrialTest, AndOnOneThatEveryRequestCrashes) {
     feed(port);
     die();
     run({port});
-    EXPECT_EQ(trial_.keeps_convicting(), port >= 3);
+    EXPECT_EQ(trial_.offenders().keep_coming(), port >= 3);
   }
   support::known_bug(791, [&] { EXPECT_TRUE(trial_.state_cannot_go_on()); });
 }

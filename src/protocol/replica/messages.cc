@@ -51,6 +51,7 @@ template <> constexpr uint16_t kKind<BatchFacts> = 32;
 template <> constexpr uint16_t kKind<ReleaseOffer> = 40;
 template <> constexpr uint16_t kKind<ReleaseAnswer> = 41;
 template <> constexpr uint16_t kKind<CrashSuspects> = 32786;
+template <> constexpr uint16_t kKind<Convictions> = 32790;
 // clang-format on
 
 constexpr uint16_t kFirstOptionalKind = 0x8000;
@@ -83,7 +84,7 @@ constexpr bool kIsJson = kIsOneOf<T, Welcome, Hello, FeedOffer, ReleaseOffer, Re
 template <typename T>
 constexpr bool kEndsInBytes = kIsOneOf<T, Input, Reports, Relay, Detour, BatchFacts, CrashSuspects>;
 template <typename T>
-constexpr bool kIsList = kIsOneOf<T, Offsets, Summaries, Divergences>;
+constexpr bool kIsList = kIsOneOf<T, Offsets, Summaries, Divergences, Convictions>;
 
 // Where a structure's health section begins, or else its end.
 template <typename T>

@@ -260,9 +260,14 @@ struct CrashSuspects {
   Bytes turns;
 };
 
+// All that it knows of: see Offenders.
+struct Convictions {
+  std::vector<Conviction> convictions;
+};
+
 using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
                           Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
-                          Reports, Detour, GuestLost, CrashSuspects, FeedOffer, Ping, Knock,
+                          Reports, Detour, GuestLost, CrashSuspects, Convictions, FeedOffer, Ping, Knock,
                           wire::FileQuestion, wire::FileAnswer, Clearance, Saved, Summons,
                           ReleaseOffer, ReleaseAnswer, BatchFacts>;
 

@@ -323,6 +323,10 @@ void Node::on_message(Bytes bytes) {
     replica_.input_queue.push(relay->next_hop, relay->packet, replica_.clocks.now);
     return;
   }
+  if (const auto* told = message ? std::get_if<Convictions>(&message->body) : nullptr) {
+    for (const Conviction& each : told->convictions) replica_.crash_trial.offenders().add(each);
+    return;
+  }
   if (message && std::holds_alternative<Knock>(message->body)) return;
   if (message) note_partner(*message);
   if (!message || !role_->on_message(*message)) {
@@ -457,7 +461,7 @@ Status Node::status() const {
     status.note = "The server has died. Clients wait while its last input is tried again.";
   }
   if (status.serving && status.obstacle == Obstacle::kNone &&
-      replica_.crash_trial.keeps_convicting()) {
+      replica_.crash_trial.offenders().keep_coming()) {
     status.note =
         "Requests keep crashing the server, so their clients are reset, and then barred. If sound "
         "requests do that, its state is spoilt: `abreast restart` starts it anew on its files.";

@@ -85,6 +85,7 @@ Time Primary::advance() {
   if (may_checkpoint) next = std::min(next, keep_checkpoints());
   if (!deploy_.holds_guest()) issue_input(may_checkpoint);
   if (replica_.crash_trial.is_under_way()) try_next_suspect();
+  if (checkpointer_) tell_of_convictions();
   if (checkpointer_ && !replica_.outflow.discards()) copy_table_ahead();
   if (takes_input()) {
     took_input_at_ = clocks.now;
@@ -292,7 +293,7 @@ void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& pa
   if (switchover_phase_ == SwitchoverPhase::kDemoted) [[unlikely]] {
     return peer_->send(0, Relay{next_hop, packet.bytes});
   }
-  if (packet.segment.dials() && replica_.crash_trial.bars(packet.segment.source)) return;
+  if (packet.segment.dials() && replica_.crash_trial.offenders().bars(packet.segment.source)) return;
   rto_recovery_.on_segment(packet.segment, replica_.clocks.now, waited);
   watch_packet(packet.segment);
   batcher_.add(next_hop, packet, waited, controller_.has_backlog());
@@ -320,6 +321,7 @@ void Primary::issue_batch(uint8_t flags, Batcher::Brings brings) {
 }
 
 void Primary::start_checkpointer(Checkpointer::Start start) {
+  told_convictions_ = 0;
   checkpointer_.emplace(replica_.environment, guest_, replica_.clocks, replica_.settings, batcher_,
                         *peer_, controller_, counts_, start);
   stream_.emplace(*peer_, replica_.clocks, checkpointer_->last_cut(),

@@ -113,6 +113,7 @@ class Primary : public Role {
   void log_batch(const wire::Consumed& consumed);
   bool output_leaves_by_log() const;
   void try_next_suspect();
+  void tell_of_convictions();
   void hand_on(const CrashTrial& trial);
   void foresee_crash(bool handles_fault);
   // For how long output has waited for the disks, since they last got any further.
@@ -240,6 +241,7 @@ class Primary : public Role {
   bool is_listening_ = false;
   bool handles_fault_ = false;
   bool has_handed_on_trial_ = false;
+  uint64_t told_convictions_ = 0;
   Time listened_at_ = Time::min();  // by the awake clock
   Time may_save_at_ = Time::min();
   Cut last_cut_;  // of either kind

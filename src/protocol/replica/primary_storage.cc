@@ -236,6 +236,12 @@ void Primary::try_next_suspect() {
   save_is_requested_ = true;  // the input log would put it off
 }
 
+void Primary::tell_of_convictions() {
+  const Offenders& offenders = replica_.crash_trial.offenders();
+  if (std::exchange(told_convictions_, offenders.added()) != offenders.added())
+    peer_->send(0, Convictions{offenders.convictions()});
+}
+
 // Or the client's repeat would crash one machine after another, each of which has a backup by then.
 // Even a twin that runs may hear of the death before it has had the fatal batch.
 void Primary::hand_on(const CrashTrial& trial) {
