@@ -76,6 +76,7 @@ class Host final : public replica::Environment {
   }
   // SIGTERM. It starts again soon after it has ended.
   void stop();
+  bool is_spare() const { return running() && !process_->is_replica; }
   bool stopping() const { return running() && process_->stopping; }
   bool paused_for_switchover() const {
     return running() && process_->node->switchover().state() == replica::Switchover::State::kPaused;
@@ -102,7 +103,7 @@ class Host final : public replica::Environment {
   bool frames_have_left() override { return !world_.random.percent(20); }
   void send_probe(Bytes frame) override;
   void hear_shared_mac(bool hears) override {
-    process_->hears_shared_mac = hears;
+    process_->hears_shared_mac = process_->is_replica = hears;
     process_->changed_role = true;
   }
   void dial(const std::string& address) override;
@@ -209,6 +210,7 @@ class Host final : public replica::Environment {
     bool hears_shared_mac = false;
     bool is_overhearing = false;  // as a backup, and so it has something to replay
     bool changed_role = false;
+    bool is_replica = false;
     uint64_t replayed = 0;
     bool dead = false;
     bool owes_word_of_switchover = false;  // to its guest

@@ -254,6 +254,8 @@ void Oracle::before_discarding_state(const Host& host) {
                  "rule 21: {} left the only copy to its primary, though a spare could join",
                  host.name());
   if ((is_with_primary || is_on_disk) && host.stopping()) return;
+  // The arbiter has lost its claim, which it never heard had won. It has only what it loaded.
+  if (is_on_disk && host.is_spare() && !world_.arbiter->has_latest_record()) return;
   // A joiner may have asked in vain just before a primary's last request put it in the record.
   bool is_last = (primary() == &host && partner() == nullptr) ||
                  (partner() == &host && primary() == nullptr && backup_knows_its_place_);
