@@ -1,8 +1,10 @@
 """With storage, a request that crashes both servers costs only its own connection."""
 
 import contextlib
+import ctypes
 import select
 import socket
+import struct
 import time
 
 from lab import redis_server
@@ -12,6 +14,7 @@ from support.faults import FaultTest
 from support.obliging import ask
 from test_redis import Connection
 
+SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RETURN = 26, 27, 6
 CRASH = b"os.abort()"
 DEADLOCK = b"next(numbers), threading.Event().wait()"
 SLOW_HANDLER = """
@@ -51,6 +54,11 @@ class Crashes(FaultTest):
         culprit = self.connect(lab, timeout_s=30, **where)
         culprit.sendall(request)
         self.assertRaises(ConnectionResetError, culprit.recv, 4096)
+
+    def slow_repeats(self, lab):
+        """Connections that are made from now on repeat nothing while the test lasts."""
+        route = ["ip", "route", "add", SERVICE_ADDRESS, "dev", FRONT, "rto_min", "100s"]
+        self.assert_succeeds(lab.run_on("clients", route))
 
     def test_redis_keeps_what_it_confirmed_though_its_handler_writes_a_report_first(self):
         lab = self.start_lab(guest=redis_server.command("--enable-debug-command", "yes"))
@@ -114,6 +122,24 @@ class Crashes(FaultTest):
         self.assert_is_reset(lab, b"")
         self.assertEqual(count(), 1)
 
+    def test_a_silent_culprit_is_sent_its_reset_again_when_the_pair_changes(self):
+        lab, count = self.start_counter()
+        lab.kill("backup")
+        self.assertEqual(count(), 1)
+        self.slow_repeats(lab)
+        culprit = self.connect(lab, timeout_s=20)
+        self.assertEqual(ask(culprit, "next(numbers)"), 2)
+        drop_all = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+        culprit.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop_all)))
+        culprit.sendall(CRASH)
+        lab.wait_for("the reset", lambda now: now.get("crashing_connections_total") and now.get("serving"), 20)
+        self.assertEqual((count(), count()), (3, 4))
+        culprit.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        lab.fault("restart")
+        lab.wait_protected(20)
+        lab.kill("backup")
+        self.assertRaises(ConnectionResetError, culprit.recv, 4096)
+
     def test_a_dial_whose_handshake_crashes_the_server_is_refused(self):
         issuer = (CLIENT_ADDRESSES[1], 9000)
         lab, count = self.start_counter(set=[f'outbound.allow=["{issuer[0]}"]'])
@@ -139,8 +165,7 @@ class Crashes(FaultTest):
     def test_a_request_that_comes_while_the_server_is_down_need_not_be_repeated(self):
         lab, count = self.start_counter()
         culprit = self.connect(lab, timeout_s=30)
-        route = ["ip", "route", "add", SERVICE_ADDRESS, "dev", FRONT, "rto_min", "100s"]
-        self.assert_succeeds(lab.run_on("clients", route))
+        self.slow_repeats(lab)
         bystander = self.connect(lab, timeout_s=30)
         self.assertEqual(ask(bystander, "next(numbers)"), 1)
         primary = lab.kill("backup")["primary"]

@@ -286,6 +286,8 @@ void CrashTrial::convict(UnsavedPackets packets) {
     wire::append_packet(packets.back().bytes, exact);
   }
   turns_.push_front({with_only(wire::kAck, {packets.back()}), true});
+  std::erase_if(reminders_, [&](const auto& each) { return each.first < clocks_.now; });
+  reminders_.emplace_back(clocks_.now + kSegmentsLiveFor, turns_.front().packets.back());
   turns_.push_front({with_only(wire::kRst | wire::kAck, packets), true});
   ++connections_reset_;
   const bool is_new = offenders_.add({.client = last.source,
@@ -295,6 +297,14 @@ void CrashTrial::convict(UnsavedPackets packets) {
   if (!is_new || bar == Duration{}) return;
   platform_.log(fmt::format("{} keeps crashing the server, so it can open no connection for {} s.",
                             last.source.text(), bar / 1s));
+}
+
+UnsavedPackets CrashTrial::reminders() const {
+  UnsavedPackets packets;
+  for (const auto& [until, packet] : reminders_) {
+    if (clocks_.now < until) packets.push_back(packet);
+  }
+  return packets;
 }
 
 // Some servers die of a RST too. If a FIN comes just before it, they read an ordinary end, and the

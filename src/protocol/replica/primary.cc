@@ -161,8 +161,11 @@ void Primary::issue_input(bool may_cut) {
   // The output of any batch after a joiner's first cut is the joiner's to release.
   const bool can_resend = has_lease && (!has_cut() || peer_->has_taken_lease());
   if (owed_batch_ && (can_resend || needs_no_lease)) {
-    if ((*owed_batch_ & wire::Batch::kResend) != 0 && !founding_)
+    if ((*owed_batch_ & wire::Batch::kResend) != 0 && !founding_) {
       replica_.recent_resets.repeat_from(released_at_);
+      for (const UnsavedPacket& each : replica_.crash_trial.reminders())
+        replica_.input_queue.push(each.next_hop, each.bytes, replica_.clocks.now);
+    }
     issue_batch(*owed_batch_ |
                 (std::exchange(knows_table_, true) ? wire::Batch::kTableIsKnown : 0));
     resend_batch_ = guest_.last_fed();
