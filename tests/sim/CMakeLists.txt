@@ -33,6 +33,8 @@ set(logging --set stores=true --set logs_input=true --set periodic=false)
 sim_test(input_log ${logging} --runs 500)
 set(crashing --set crashing_requests=true --set stores=true --set "weather=overlapping faults")
 sim_test(crashing_requests ${crashing} --runs 100)
+set(killing ${crashing} --set kills_in_trials=true)
+sim_test(kills_in_trials ${killing} --runs 50)
 # Nothing else may leave a client waiting on one twin alone, or overwrite the twin.
 set(threaded --set weather=calm --set periodic=false --set nondeterministic=false
   --set dialling_ports=0)
@@ -164,6 +166,7 @@ sim_catches(replay_not_compared "P[12]" --runs 5000 --script ${aims}/blackouts_w
 sim_catches(draws_not_logged "recovery" --runs 5000 --script ${aims}/blackouts_with_the_log.script
   --set reports_draws=true)
 sim_catches(whole_turn_convicted "P3: session [0-9]+ was reset" --runs 3000 ${crashing})
+sim_catches(kill_counts_as_crash "P3: session [0-9]+ was reset" --runs 1000 ${killing})
 sim_catches(every_crash_counts_against_state "rule 26" --runs 1000 ${crashing})
 sim_catches(datagram_relayed "P2: datagram [0-9]+ arrived twice" --runs 3000 ${shared_datagrams})
 sim_catches(datagram_not_compared "P1: a datagram" --runs 500 ${with_datagrams})

@@ -280,6 +280,13 @@ void Guest::serve(Connection& connection) {
     const bool is_slow = connection.conversation.request.id % 2 == 0;
     dirty(memory_->exits_at) = habits_.now + (is_slow ? world_.scenario.crash_takes.value() : 0ms);
   }
+  // A third in one sender's turn would pass for a want of memory.
+  if (world_.scenario.kills_in_trials && books.entries != entries && world_.kills_in_trials < 2 &&
+      host_.status().note.starts_with("The server has died")) {
+    ++world_.kills_in_trials;
+    world_.count("guests killed from outside in a trial's turn");
+    host_.kill_guest();
+  }
   connection.awaits_room = world_.scenario.writers && connection.tcp.writable() == 0;
 }
 

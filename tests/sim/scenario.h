@@ -106,6 +106,7 @@ struct Scenario {
   std::optional<Writers> writers;  // only if a script asks for them
   // Likewise. Some requests crash the server, whose handler then runs for up to this long.
   std::optional<Duration> crash_takes;
+  bool kills_in_trials = false;  // from outside, just as the guest has done a harmless request
 
   // Delays are one way.
   Duration link_delay;

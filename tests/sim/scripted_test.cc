@@ -65,9 +65,11 @@ TEST(Scripted, APrimaryThatIsSixTimesSlowerGoesInTime) {
 }
 
 TEST(Scripted, ClientsFinishSoonAfterARunOfCrashes) {
-  const std::string failure = failure_of("client_backs_off_through_crashes",
-                                         "recovery: it was never so that the clients had finished");
-  support::known_bug(832, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("client_backs_off_through_crashes");
+}
+
+TEST(Scripted, ATrialIsHandedOnWhicheverLaneEndsFirst) {
+  expect_to_pass("lane_ends_before_last_words");
 }
 
 TEST(Scripted, OutputIsNotHeldForASecondBehindAVeryThinLink) { expect_to_pass("thin_link"); }

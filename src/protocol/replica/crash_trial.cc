@@ -92,7 +92,7 @@ void CrashTrial::on_guest_lost(Death death) {
   }
   could_wake_ = false;
   died_at_ = clocks_.now;
-  death_ = death;
+  was_crash_ = death == Death::kCrash || is_under_way();
   unsaved_ = {};
   begin(Stage::kDown);
 }

@@ -48,12 +48,13 @@ class CrashTrial {
   bool has_just_deadlocked(const wire::Consumed& consumed);
   // A guest that held the service's state, or was replaying its log, has ended.
   void on_guest_lost(Death death);
+  // That guest crashed, or ended during a trial, and there has been no other since.
+  bool follows_crash() const { return stage_ == Stage::kDown && was_crash_; }
   // The service has gone on elsewhere, or has been started anew.
   void dismiss();
 
   // A backup whose twin has yet to run the input outlives a crash, and takes the trial over with
   // the service. It gets only the first turns. inherit() returns false for nonsense.
-  bool follows_crash() const { return stage_ == Stage::kDown && death_ == Death::kCrash; }
   Buffer hand_on() const;
   const Timing& timing() const { return timing_; }
   bool inherit(const Timing& timing, Bytes turns);
@@ -130,7 +131,7 @@ class CrashTrial {
 
   bool could_wake_ = false;  // this guest, after its last batch
   Time died_at_{};
-  Death death_ = Death::kUnexplained;
+  bool was_crash_ = false;
   Duration backoff_{};
   int crashes_by_itself_ = 0;  // in a row
   uint64_t recoveries_ = 0;

@@ -193,6 +193,23 @@ TEST_F(CrashTrialTest, HandsASuccessorOneTurnOfWhatItsStateLacks) {
   EXPECT_FALSE(trial_.is_under_way());
 }
 
+TEST_F(CrashTrialTest, ASuccessorThatDiesTooKeepsTheEvidence) {
+  feed(1);
+  die();
+  outlive(take_turn());
+  take_turn();
+  trial_.on_guest_lost(Death::kCrash);
+  const Buffer turns = trial_.hand_on();
+  trial_.dismiss();
+  feed(1);
+  ASSERT_TRUE(trial_.inherit({}, turns));
+  die();
+  deaths_ = 0;
+  run({1});
+  EXPECT_THAT(reset_, ElementsAre(1));
+  EXPECT_EQ(deaths_, 0);
+}
+
 TEST_F(CrashTrialTest, LeavesNothingForALaterTakeover) {
   feed(1);
   trial_.on_guest_lost(Death::kCrash);
