@@ -267,8 +267,8 @@ struct Convictions {
 
 using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
                           Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
-                          Reports, Detour, GuestLost, CrashSuspects, Convictions, FeedOffer, Ping, Knock,
-                          wire::FileQuestion, wire::FileAnswer, Clearance, Saved, Summons,
+                          Reports, Detour, GuestLost, CrashSuspects, Convictions, FeedOffer, Ping,
+                          Knock, wire::FileQuestion, wire::FileAnswer, Clearance, Saved, Summons,
                           ReleaseOffer, ReleaseAnswer, BatchFacts>;
 
 struct Message {

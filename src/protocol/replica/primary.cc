@@ -296,7 +296,8 @@ void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& pa
   if (switchover_phase_ == SwitchoverPhase::kDemoted) [[unlikely]] {
     return peer_->send(0, Relay{next_hop, packet.bytes});
   }
-  if (packet.segment.dials() && replica_.crash_trial.offenders().bars(packet.segment.source)) return;
+  if (packet.segment.dials() && replica_.crash_trial.offenders().bars(packet.segment.source))
+    return;
   rto_recovery_.on_segment(packet.segment, replica_.clocks.now, waited);
   watch_packet(packet.segment);
   batcher_.add(next_hop, packet, waited, controller_.has_backlog());
