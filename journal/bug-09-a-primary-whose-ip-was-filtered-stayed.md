@@ -53,3 +53,14 @@ And with a primary that stood still for 60 ms as it was cut off, 1 takeover of 1
 
 In the simulator's seed 134262647102271, with the fast profile and clients 20 ms away, a primary dropped its sound backup 19 ms after its own card had failed, and then died with the state. Why it took itself for well was not traced, nor whether that card still passed ARP.
 `APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+
+## Two ways that no verdict can close
+
+A gateway may drop any pings that it likes, and that is no failure. Let the pair have no spare, and let no client send until the link has been silent for as long as is borne.
+
+- In X the primary's card loses some IP: certain packets between the replicas, and certain pings of the gateway.
+- In Y the backup's card loses the same packets between the replicas, and the gateway drops the same pings.
+
+Both replicas and etcd see the same in X and Y, so the same machine stays, and in one of the runs that is the faulty one.
+The tests have nearly that pair: `OrLosesOnlySomeSoThatItsFirstQuickPingPasses` is X, and passes, while `LossyBackupIsDroppedThoughTheGatewayLimitsPings` is Y. Where nothing is bounced, `AlsoIfThePrimaryHappensToLoseItsLastPings` is Y, and passes, while `EvenIfNoneOfItsPingsIsBounced` is X.
+So a rule can only choose the likelier run. The argument doesn't cover clients' own packets, whose losses could tell in time: see [bug 66](bug-66-a-lossy-backup-went-on-sending.md). No reviewer has tried to refute it.

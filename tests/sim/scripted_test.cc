@@ -111,6 +111,11 @@ TEST(Scripted, AndOneThatDiesJustBeforeItWouldEnd) {
   support::known_bug(410, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, NorDoesAStandbyGiveUpAStuckGuestThatHasTheLastState) {
+  const std::string failure = failure_of("stuck_standby_beside_dead_primary", kStateIsThrownAway);
+  support::known_bug(842, [&] { EXPECT_EQ(failure, ""); });
+}
+
 TEST(Scripted, AStandbyThatIsAskedToStopStaysUntilAColdSpareHasJoined) {
   expect_to_pass("stop_beside_cold_spare");
 }
