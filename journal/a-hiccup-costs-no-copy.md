@@ -20,3 +20,4 @@ Unit tests that timed a failover allow those 70 ms, as `kGrace`, and no more.
 **What is left.** A longer pause still costs the place, unless it is a backup's whose kernel answers. [Any limit has that line somewhere](what-two-machines-cannot-decide.md).
 
 **Tests.** `BackupKeepsItsPlaceThroughAFirstPauseOfItsWholeMachine` and `AndSoDoesEitherReplicaWheneverThatBegins` in [triage_test.cc](../src/protocol/replica/triage_test.cc).
+The simulator has the planted bug `hiccup_not_borne`.

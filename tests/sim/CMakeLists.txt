@@ -192,6 +192,8 @@ sim_catches(dying_primary_copied "(P3: session [0-9]+ was reset|P6: a single fau
 sim_catches(failing_twin_protects "protected: the disk" --runs 30000 --sick)
 sim_catches(blocked_primary_stays "sick" --runs 30000 --sick)
 sim_catches(held_up_backup_dropped "sick: a backup was dropped" --runs 30000 --sick)
+sim_catches(hiccup_not_borne "sick: a primary was replaced" --runs 3000 ${bare_pair}
+  --set "weather=single faults" --set "ailment=a pause" --set "sickness.stopped=150 ms")
 sim_catches(starved_copier_blames_link "(blame|P6: a single fault lost)"
   --runs 60000 --sick ${bare_pair})
 sim_catches(bad_card_blames_link "P6: a single fault lost" --runs 60000 --sick ${bare_pair})
