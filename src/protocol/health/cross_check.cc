@@ -36,6 +36,13 @@ void CrossCheck::vouch() {
   port_.send_probe(frame_);
 }
 
+// Frames that the lease's end overtakes on their way out are dropped.
+void CrossCheck::follow_bounces(bool has_lease) {
+  if (!is_bouncing_) return;
+  if (!has_lease) kept_a_ping_at_ = clocks_.awake;
+  is_bouncing_ = has_lease && !port_.frames_have_left();
+}
+
 void CrossCheck::on_arp(const wire::Arp& arp) {
   if (!arp.is_reply && arp.sender_mac == partner_ && arp.sender == wire::Ipv4Address{} &&
       arp.target_mac == settings_.mac && arp.target == settings_.service_address) {
@@ -66,7 +73,10 @@ bool CrossCheck::on_echo(const wire::Echo& echo, bool has_lease) {
   const auto burst = static_cast<uint16_t>(echo.token);
   if (echo.source != settings_.service_address || (id != kOutwardId && id != kBouncedId))
     return false;
-  if (id == kOutwardId && has_lease && is_possible()) ping(kBouncedId, burst);
+  if (id == kOutwardId && has_lease && is_possible()) {
+    ping(kBouncedId, burst);
+    is_bouncing_ = true;
+  }
   if (id == kOutwardId && !has_lease) kept_a_ping_at_ = clocks_.awake;
   if (id == kBouncedId && burst == burst_ && unanswered_ > 0) --unanswered_;
   return true;

@@ -22,6 +22,7 @@ void Primary::bear_pauses() {
 void Primary::examine() {
   const Clocks& clocks = replica_.clocks;
   triage_.examine_primary(symptoms());
+  replica_.health.cross_check.follow_bounces(replica_.egress.has_lease());
   if (session_.record().backup && peer_) vouch_for_itself();
   backups_parting_.advance(
       peer_ && peer_->last_ack().leaving != Leaving::kNo &&

@@ -420,7 +420,7 @@ TEST_F(OnOneEthernet, OrIfItsLeaseEndsWhileItIsBouncingThem) {
   a().sending_takes = 60ms;
   pair.run(1ms);
   a().sending_takes = {};
-  support::known_bug(9, [&] { EXPECT_EQ(winner_within(84ms + kGrace), "B"); });
+  EXPECT_EQ(winner_within(84ms + kGrace), "B");
 }
 
 TEST_F(OnOneEthernet, AlsoIfItIsThePrimarysCardThatPassesNoIp) {
