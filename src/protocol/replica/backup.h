@@ -115,6 +115,7 @@ class Backup : public Role, private lockstep::Outlet {
   bool enrolled() const { return replica_.session->record().backup == replica_.self; }
   Duration patience_left() const;  // with the primary's silence
   bool primary_is_overdue() const;
+  bool bears_slow_guest() const;
   std::optional<std::string> doubt() const;
   bool is_in_step() const override { return enrolled() && agreeing() && !doubt(); }
   bool defers_to_primary();
@@ -170,6 +171,7 @@ class Backup : public Role, private lockstep::Outlet {
   CopierWatch copier_;
   JoinWatch join_watch_{replica_.environment, replica_.clocks};
 
+  Time primary_was_healthy_at_ = Time::min();  // by the awake clock
   Time heard_at_;
   Time bears_silence_until_ =
       heard_at_ + replica_.settings.joiner_timeout();  // both by the awake clock

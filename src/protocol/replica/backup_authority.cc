@@ -10,6 +10,8 @@ namespace abreast::replica {
 // hears at once of a standby's claim.
 constexpr Duration kUrgentTouchEvery = 10ms;
 constexpr Duration kDeferFor = 500ms;
+constexpr Duration kSlowGuestIsBorneFor = 700ms;
+static_assert(kSlowGuestIsBorneFor < kDefaultGuestTimeout + tuning::kTakeoverComesWithin);
 // The primary's call to the arbiter may have hung just before that came back, for 300 ms.
 constexpr Duration kDeferAfterOutageFor = 400ms;
 // CrashSuspects, which the end of another of the link's connections may have overtaken.
@@ -70,10 +72,21 @@ bool Backup::primary_is_overdue() const {
          (bears_silence_until_ - heard_at_) / tuning::kOverdueAtOneIn;
 }
 
+// A takeover would leave one copy, and end the feed that is to prevent that. No time goes on
+// pairing then, so the primary's guest gets some of it, to recover.
+bool Backup::bears_slow_guest() const {
+  return (heartbeat_.health == Health::kGuestStuck || heartbeat_.health == Health::kGuestSlow) &&
+         replica_.settings.guest_timeout >= kDefaultGuestTimeout && !replica_.has_warm_spare &&
+         replica_.environment.fed_spare() == Warmth::kWarming &&
+         replica_.clocks.awake + replica_.settings.guest_timeout <
+             primary_was_healthy_at_ + kSlowGuestIsBorneFor;
+}
+
 std::optional<std::string> Backup::doubt() const {
   if (link_lost_) return link_lost_;
   if (patience_left() <= Duration{}) return "the primary was silent";
-  if (heartbeat_.health != Health::kHealthy) return replica::describe(heartbeat_.health);
+  if (heartbeat_.health != Health::kHealthy && !bears_slow_guest())
+    return replica::describe(heartbeat_.health);
   return replica_.answer_guard.verdict();
 }
 

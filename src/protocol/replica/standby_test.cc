@@ -209,6 +209,14 @@ TEST_F(StandbyTest, APrimaryThatIsSlowForAMomentKeepsItsCopyWhileTheSpareWarms) 
   pair.run(600ms);
   a().guest_hung = false;
   wait_for_answer();
+  EXPECT_EQ(b().status().released_alone_bytes, 0U);
+  EXPECT_EQ(record().epoch, 1U);
+}
+
+TEST_F(StandbyTest, AndOneThatIsSlowForLonger) {
+  start(Warmth::kWarming);
+  a().guest_hung = true;
+  EXPECT_LT(wait_for_answer(), 800ms);
   support::known_bug(415, [&] { EXPECT_EQ(b().status().released_alone_bytes, 0U); });
 }
 
