@@ -37,7 +37,12 @@ void Peer::on_ack(const HeartbeatAck& ack) {
   // However many come, acks that are too late for any lease leave the pair unable to serve.
   bool in_time = clocks_.now - sent + 2 * settings_.heartbeat < settings_.longest_timeout();
   // Heartbeats that have waited through a pause of the backup's were in no queue.
-  if (own_forbearance_ > timeout() && is_overdue()) woke_at_ = clocks_.now;
+  if (own_forbearance_ > timeout() && unheard_for() > timeout()) woke_at_ = clocks_.now;
+  // A shorter gap may be a sudden queue. But only after a pause do the late acks all come at once.
+  if (own_forbearance_ > timeout() && is_overdue()) {
+    queueing_before_burst_ = queueing();
+    burst_ends_at_ = clocks_.now + settings_.heartbeat;
+  }
   if (in_time) heard_at_ = clocks_.awake;
   acked_at_ = in_time ? clocks_.now : Time::min();
   if (sent >= woke_at_) round_trip_.add(clocks_.now - sent);

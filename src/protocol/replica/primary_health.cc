@@ -212,7 +212,7 @@ Readings Primary::readings() const {
   readings.cut_awaits_guest = checkpointer_->is_parking();
   readings.captures = checkpointer_->is_capturing();
   readings.round_trip = peer_->round_trip().recent();
-  readings.queueing = peer_->round_trip().queueing();
+  readings.queueing = peer_->queueing();
   readings.lease_has_lapsed = peer_->lease_until() < clocks.now;
   readings.drop_has_begun = backups_tenure_ == Tenure::kEnding;
   readings.backup_detours = replica_.outflow.discards() && ack.detours != 0 &&
