@@ -83,6 +83,8 @@ The claim says that the bug can't be closed for every server. It doesn't say tha
 | By a switchover, or `--overwrite`. | A switchover that exchanges the roles without a copy. |
 | By a second fault: the backup fails or is dropped, or the power is cut. Both disks have the primary's state. | For a power cut, each disk storing its own guest, and a recovery that resumes both as twins. |
 
+A switchover without a copy has not been built. It would pass its last cut as one for the disks does, and turn the image's link round with both shadows as they are. The new primary would then first send all of its drift.
+
 In each, the state that is kept is one that a single server with the same fault would have had. No answer is wrong, but the server's memory is out of reach.
 
 ## Cost and tests
