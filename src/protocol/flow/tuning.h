@@ -469,8 +469,8 @@ inline constexpr double kLoadedDiskOverUsual = 3;
 inline constexpr double kLeastLoadedDiskBytesPerSecond = 16 << 20;
 inline constexpr double kSoundDiskBytesPerSecond = 100 << 20;
 // A large write is synced in parts, and the time that quick ones leave is kept for a slow one. Any
-// more would let a disk that hangs just then hold output for too long.
-inline constexpr Duration kMostTimeKeptForSync = 700ms;
+// more would let a disk that hangs just then hold output for a second.
+inline constexpr Duration kMostTimeKeptForSync = 350ms;
 inline constexpr Duration kDiskHasHungAfter = 3s;
 // After it has closed its last listener, if it is going to.
 inline constexpr Duration kServerEndsWithin = 300ms;
