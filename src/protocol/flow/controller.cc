@@ -221,8 +221,9 @@ void Controller::ease_backlog(const Readings& readings, Causes causes) {
       std::max(own_delay_ + held_beyond_distance(readings), network_delay_);
   if (before_release + readings.release_wait >= tuning::kHoldRepeatsAt) {
     backlog_until_ = now_ + tuning::kHoldRepeatsAt;
-    const bool is_bulk = readings.held_bytes >= tuning::kBytesHeldByDownloads &&
-                         before_release + readings.release_wait < hold_limit();
+    const bool downloads = readings.held_bytes >= tuning::kBytesHeldByDownloads ||
+                           compared_.per_second() >= tuning::kBytesPerSecondOfDownloads;
+    const bool is_bulk = downloads && before_release + readings.release_wait < hold_limit();
     if (!is_bulk) pauses_matter_until_ = backlog_until_;
   }
   if (network_delay_ >= std::max(tuning::kCongestedAt, readings.guest_lag)) {

@@ -75,6 +75,15 @@ TEST_F(ControllerTest, BacklogThatDownloadsMakeAtTheOutletIsNotPutDownToTheBacku
   EXPECT_LT(run(5s), 10ms);
 }
 
+TEST_F(ControllerTest, NorWhileTheyHappenToHoldLittle) {  // bug 102
+  auto download = [&] { readings.compared_bytes += 100'000; };
+  run(30s, download);
+  readings.backup_stutters = true;
+  readings.held_bytes = 3 << 20;
+  readings.release_wait = 200ms;
+  EXPECT_EQ(run(5s, download), 5s);
+}
+
 TEST_F(ControllerTest, ButOneOfSmallAnswersIs) {
   readings.backup_stutters = true;
   readings.held_bytes = 2 << 20;

@@ -261,6 +261,9 @@ inline constexpr Duration kGuestLagInBacklog = 20ms;
 inline constexpr int kTimersShareOfLagIsOneIn = 4;
 // Answers that have waited that long are far fewer bytes than this: 1 MiB at the main load.
 inline constexpr size_t kBytesHeldByDownloads = 4 << 20;
+// What they hold comes and goes with the bound on output in flight. Their rate doesn't, and is
+// over twice the main load's.
+inline constexpr double kBytesPerSecondOfDownloads = 24 << 20;
 // Input is pushed back at this many lag limits. At one, that would hide a backup that is too slow.
 inline constexpr int kPushBackAtLagLimits = 2;
 // A guest is held once the copy of its image has been behind for this long, which no hiccup is.
