@@ -194,6 +194,22 @@ TEST_F(GuestAtWork, IsNotStuckAtACutAndStaysHeldThere) {
   EXPECT_EQ(a().guest().cut_guard.runaway_threads, 0);
 }
 
+TEST_F(GuestAtWork, NorInPeriodicModeWhileItsThreadsAnswerHoweverFewClients) {
+  const Settings settings{.mode = Mode::kPeriodic};
+  const Record record = pair.arbiter.record();
+  RunawayGuard guard(a(), clocks, record, settings);
+  auto idle_after_answering_for = [&](Duration time) {
+    for (; time > 0s; time -= 100ms, clocks.awake += 100ms) guard.on_answer();
+    guard.advance(0, 1h);
+    return guard.idle_for();
+  };
+  clocks.awake += 1h;
+  guard.guard(99);
+  EXPECT_LT(idle_after_answering_for(3s), settings.guest_timeout);
+  EXPECT_EQ(a().guest().cut_guard.runaway_threads, 0);
+  EXPECT_GT(idle_after_answering_for(8s), settings.guest_timeout);
+}
+
 using Drift = support::PairFixture;
 
 TEST_F(Drift, IsAnObstacleForAsLongAsTheTwinsWaitForDifferentThings) {

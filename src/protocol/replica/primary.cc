@@ -379,8 +379,10 @@ void Primary::on_guest_output(const Output& output) {
   if (replica_.crash_trial.is_under_way()) replica_.crash_trial.on_output(output.report);
   if (before_our_time && output.report.kind != lockstep::Report::Kind::kClosed) return;
   if (!output.payload.empty() &&
-      std::exchange(answered_, output.report.tuple) != output.report.tuple)
+      std::exchange(answered_, output.report.tuple) != output.report.tuple) {
     ++answers_;
+    runaway_guard_.on_answer();
+  }
   replica_.outflow.gate().cover(guest_.consumed() + 1 + output.report.batches_ahead);
   Time timed_from = replica_.outflow.discards() ? Time{} : replica_.clocks.now;
   const uint64_t fresh = comparator_.fresh_segments();

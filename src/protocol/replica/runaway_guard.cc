@@ -135,6 +135,11 @@ void RunawayGuard::guard(uint64_t cut) {
   unheard_since_ = clocks_.awake;
 }
 
+void RunawayGuard::on_answer() {
+  if (cut_ != 0 && !twin_runs() && clocks_.awake < moved_at_ + kLongestExcuse)
+    computed_at_ = clocks_.awake;
+}
+
 void RunawayGuard::advance(uint64_t guest_faults, Duration off_work_for, bool has_processor) {
   off_work_for_ = off_work_for;
   if (settings_.mode == Mode::kPeriodic && guest_faults >= faults_ + kFaultsThatShowWork) {

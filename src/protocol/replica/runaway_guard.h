@@ -19,7 +19,8 @@
 //
 // Without a twin that runs, the only sign of a long request is that it goes on touching pages. A
 // held guest faults once for each, so no loop does that for ever. One that only computes is given
-// what time the bound on a stall leaves.
+// what time the bound on a stall leaves. Many share the cores, so they get longer while they go on
+// answering clients.
 #pragma once
 
 #include <vector>
@@ -66,6 +67,8 @@ class RunawayGuard {
   // to say how it fared, or has had its chance. Or if it is plainly at work.
   // `off_work_for` is the Controller's. A held guest gets no more input, so any backlog ends.
   void advance(uint64_t guest_faults, Duration off_work_for, bool has_processor = false);
+  // It has answered another client than the last.
+  void on_answer();
   // The last that the guest finished with an excuse for each such thread. A later cut is in doubt.
   uint64_t sound_batch() const { return sound_batch_; }
   // How long ago the guest last showed that it is getting on, without a twin to measure it by.
