@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/replica/role.h"
+#include "protocol/store/store.h"
 #include "support/scripted_pair.h"
 
 namespace abreast::replica {
