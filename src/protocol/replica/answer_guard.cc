@@ -24,15 +24,17 @@ bool AnswerGuard::is_servers_habit(Tally& tally) {
 }
 
 AnswerGuard::Sign AnswerGuard::sign_against_primary(const Signs& signs) {
-  const auto& [batch, primarys, twins, twin_runs, drops_client, has_runaway, is_at_work,
-               differences] = signs;
+  const auto& [batch, primarys, twins, twin_runs, files_differ, drops_client, has_runaway,
+               is_at_work, differences] = signs;
   judged_batch_ = batch;
   primary_is_at_work_ = is_at_work;
   if (differences.backup_owes_answers) missing_answers_.shown_here_at = clocks_.awake;
   if (primarys > twins && primarys == wire::Consumed::kGivenUp) return Sign::kGivenUp;
   if (primarys > twins && (twin_runs || !is_servers_habit(setbacks_))) return Sign::kSetback;
   if (twins > primarys) return Sign::kNone;
-  if (drops_client) return Sign::kSetback;
+  if (files_differ && !drops_client) files_differed_harmlessly_at_ = clocks_.awake;
+  if (files_differ && clocks_.awake >= files_differed_harmlessly_at_ + kRacesAreRememberedFor)
+    return Sign::kSetback;
   if (has_runaway) return Sign::kRunaway;
   const bool twins_race = differences.has_others && was_shown_here(missing_answers_);
   return differences.primary_owes_answers && !twins_race && !is_servers_habit(missing_answers_)

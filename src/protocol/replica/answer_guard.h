@@ -38,8 +38,9 @@ class AnswerGuard {
     uint8_t primarys_setbacks = 0;
     uint8_t twins_setbacks = 0;
     bool twin_runs = true;
-    // It has closed where its twin answered. Both asked for the same paths, and got other files.
-    bool primary_drops_client_over_file = false;
+    // Together these are a setback, unless the first has lately come alone, as it does by design.
+    bool files_differ = false;  // though both asked for the same paths
+    bool primary_drops_client = false;
     bool primary_has_runaway = false;
     bool primary_is_at_work = false;  // so the answer may only be further back in its backlog
     lockstep::Comparator::Differences differences;  // none unless the server may hang
@@ -83,6 +84,7 @@ class AnswerGuard {
   std::optional<Time> holding_since_;  // by the awake clock, as are all times here
   uint64_t judged_batch_ = 0;
   bool primary_is_at_work_ = false;
+  Time files_differed_harmlessly_at_ = Time::min();
   Time twin_fared_worse_at_ = Time::min();
   Tally missing_answers_;
   Tally setbacks_;

@@ -480,6 +480,12 @@ TEST_F(DroppedClient, NorIfTheyAskedForDifferentOnes) {
   EXPECT_EQ(drop_by(a()), "A");
 }
 
+TEST_F(DroppedClient, NorIfTheFilesHaveDifferedWithoutHarm) {
+  a().guest().files = 1;
+  ASSERT_EQ(ask("?"), "A");
+  EXPECT_EQ(drop_by(a()), "A");
+}
+
 TEST_F(DroppedClient, NorIfItIsTheTwins) {
   a().guest().files = 1;
   EXPECT_EQ(drop_by(b()), "A");

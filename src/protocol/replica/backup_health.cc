@@ -81,9 +81,10 @@ bool Backup::holds_checkpoint(const Cut& cut, bool overwrites) {
       cut.has_paused_call <= consumed_.has_paused_call)
     signs.differences = releaser_.differences();
   const wire::Digests own = replica_.environment.guest_digests();
-  signs.primary_drops_client_over_file = guest_runs() && cut.digests.paths == own.paths &&
-                                         cut.digests.files != own.files &&
-                                         comparator_.differences().primary_has_dropped_client;
+  signs.files_differ =
+      guest_runs() && cut.digests.paths == own.paths && cut.digests.files != own.files;
+  signs.primary_drops_client =
+      signs.files_differ && comparator_.differences().primary_has_dropped_client;
   return replica_.answer_guard.holds_checkpoint(signs);
 }
 
