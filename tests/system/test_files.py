@@ -125,7 +125,7 @@ class LargeFiles(ServerTest):
         lab = self.start("lockstep", storage=None, set=["guest.files_mib=1"])
         before = lab.wait_protected()
         fd, _ = self.open_cards(lab, is_on_backup=False)
-        self.assertEqual(lab.wait_protected()["epoch"], before["epoch"])
+        self.assertEqual(lab.status()["epoch"], before["epoch"])
         self.assert_read_after_failover(lab, fd)
 
     def test_a_backup_that_lacks_one_for_which_the_image_has_no_room_stops_and_names_it(self):
