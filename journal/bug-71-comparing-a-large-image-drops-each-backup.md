@@ -47,6 +47,7 @@ One run each, on four crowded cores for the whole lab, at 15,000 requests a seco
 | 2 GiB, without storage | unmapping | 5.8 ms | 0.03 s | 0.34 s |
 
 **Cost.** Three times the faults of the newer way, since reads count too. `Control` has two more fields.
+A request that reads much pays a fault for each page: in outside testing, one that sums 512 MiB took 487 ms, where it had taken 16. To leave a large backlog mapped while no checkpoint is wanted was tried, and gained nothing there: 527 ms. Why was not traced.
 
 **Not tried.** A real kernel of that age: the tests only hide `PAGEMAP_SCAN` from a newer one. A state that has the runtime of `94e9f9b8` can't unmap, and is still compared whole.
 
