@@ -150,6 +150,20 @@ class WithoutAVolume(FolderTest):
             self.assertIsNone(ask(client, f"fcntl.{lock.__name__}(file, fcntl.LOCK_UN)"))
             lab.wait_for("the lock to go", lambda _: is_free(lock))
 
+    def test_a_wait_for_a_lock_that_only_the_primarys_machine_has_is_no_hang(self):  # bug 955
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client, files = self.connect(lab), {}
+        for machine, status in lab.status()["machines"].items():
+            inside = ["nsenter", "-m", "-t", str(status["guest_pid"])]
+            subprocess.run([*inside, "mount", "-t", "tmpfs", "none", self.data], check=True)
+            files[machine] = self.enterContext(open(f"/proc/{status['guest_pid']}/root{self.data}/cards", "w"))
+            os.fchmod(files[machine].fileno(), 0o644)
+        fcntl.flock(files["a"], fcntl.LOCK_EX)
+        client.sendall(f"__import__('fcntl').flock(open('{self.data}/cards'), {fcntl.LOCK_SH})".encode())
+        self.assertEqual(select.select([client], [], [], 1.5)[0], [])
+        fcntl.flock(files["a"], fcntl.LOCK_UN)
+        self.assertEqual(client.recv(99), b"None")
+
     def test_a_mapping_that_is_grown_shows_all_that_another_program_has_written(self):  # bug 820
         self.assert_grown_mapping_shows_all(flags=1)
 

@@ -12,6 +12,7 @@
 #include "guest/filesystem/inotify.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/bad_pointers.h"
+#include "guest/threads/inner_waits.h"
 #include "guest/threads/long_call.h"
 
 namespace abreast::guest {
@@ -220,6 +221,8 @@ long StoredFile::set_lock_on_disk(RangeLocks& locks, const RangeLocks::Range& ra
     disk_locks::follow(node_);
     if (result != -EAGAIN) return result;
     if (!wait) return spend(Effort::kGlance), result;
+    std::optional<inner_waits::PausedCall> paused;  // the twin's machine may have no such program
+    if (!locks.find_conflict(range)) paused.emplace();
     if (suspend_until(after(kLookEveryNs)) == Woken::kBySignal) return -ERESTART;
   }
 }
