@@ -120,10 +120,10 @@ class Controller {
   bool floods() const { return flood_valve_.is_open(); }
   // The queueing that the Pacer is to answer.
   Duration paced_queueing() const { return paced_queueing_; }
-  // A spare's feed stops altogether, and sooner, since no client gains from it now.
+  // A spare's feed stops altogether, and sooner, but only for the network. Any other backlog would
+  // stand without it too, and a spare that trails can't pair in time after a failure (rule 22).
   bool throttles_feed() const {
-    return network_delay_ > tuning::kThrottleFeedAt ||
-           guests_backlog_ > tuning::kThrottleResyncAt || has_backlog();
+    return network_delay_ > tuning::kThrottleFeedAt || (has_backlog() && congested());
   }
   bool has_backlog() const { return now_ < backlog_until_; }
   // And a replica's pauses may be why. Downloads grow until they fill the outlet, and so make a

@@ -109,6 +109,33 @@ TEST_F(ControllerTest, FloodingPausesForLongerEachTimeThatItFillsTheNetwork) {
   EXPECT_EQ(pause_after_congestion(), first);
 }
 
+TEST_F(ControllerTest, SpareIsFedThoughCheckpointsOrTheGuestKeepClientsWaiting) {
+  readings.checkpoint_wait = 160ms;
+  run(200ms);
+  ASSERT_TRUE(controller.has_backlog());
+  EXPECT_FALSE(controller.throttles_feed());
+  readings.checkpoint_wait = {};
+  backups_guest_busy = 1ms;
+  EXPECT_EQ(run(3s, falling_behind(100us)), 3s);
+  ASSERT_TRUE(controller.has_backlog());
+  EXPECT_FALSE(controller.throttles_feed());
+}
+
+TEST_F(ControllerTest, ButNotBehindAQueueNorWhileItsBacklogDrains) {
+  readings.gateway_queueing = 5ms;
+  run(1ms);
+  EXPECT_TRUE(controller.throttles_feed());
+  readings.gateway_queueing = 30ms;
+  readings.release_wait = 200ms;
+  run(1ms);
+  readings.gateway_queueing = {};
+  run(50ms);
+  EXPECT_TRUE(controller.throttles_feed());
+  readings.release_wait = {};
+  run(200ms);
+  EXPECT_FALSE(controller.throttles_feed());
+}
+
 TEST_F(ControllerTest, BackupThatHangsMeetsEachStepInTurn) {
   backups_guest_busy = 1ms;
   auto hang = [&] { readings.backup_lag += 1ms; };
