@@ -17,6 +17,8 @@ constexpr Duration kForgetAfter = 2s;
 constexpr Duration kElectionTakes = 1s;
 // A takeover needs several answers in a row, so a lucky one among late ones shows nothing.
 constexpr Duration kPromptAgainAfter = 600ms;
+// Once lateness has recurred, even a few prompt seconds may be luck.
+constexpr Duration kReliableAgainAfter = 5s;
 constexpr size_t kMaxUnanswered = 8;
 // How long an operator waits for the other replica to be heard, before it is taken to be gone.
 constexpr Duration kPartnerAnswersWithin = 500ms;
@@ -174,12 +176,26 @@ void ArbiterSession::vouch(const ArbiterReply& reply, const Asked& asked) {
   vouched_at_ = std::max(vouched_at_, asked.at);
   noted_batch_ = std::max(noted_batch_, asked.noted_batch);
   round_trip_ = clocks_.now - asked.at;
-  if (reply.is_late) late_at_ = clocks_.now;
+  answered_at_ = std::max(answered_at_, asked.at);
+  if (reply.is_late) {
+    if (clocks_.now > late_at_ + kReliableAgainAfter) first_late_at_ = clocks_.now;
+    late_at_ = clocks_.now;
+    // One hiccup delays all the requests that are on their way.
+    if (asked.at >= first_late_at_) unreliable_until_ = clocks_.now + kReliableAgainAfter;
+  }
   if (clocks_.now > late_at_ + kPromptAgainAfter) in_touch_at_ = std::max(in_touch_at_, asked.at);
 }
 
 bool ArbiterSession::is_out_of_touch(Duration interval) const {
   return clocks_.now > in_touch_at_ + interval + kElectionTakes;
+}
+
+bool ArbiterSession::is_cut_off(Duration interval) const {
+  return clocks_.now > answered_at_ + interval + kElectionTakes;
+}
+
+bool ArbiterSession::is_unreliable(Duration interval) const {
+  return is_out_of_touch(interval) || clocks_.now < unreliable_until_;
 }
 
 void ArbiterSession::judge(const std::optional<Record>& found, const ArbiterReply& reply,

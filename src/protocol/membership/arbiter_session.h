@@ -55,6 +55,10 @@ class ArbiterSession {
   Duration round_trip() const { return round_trip_; }
   // Writes that are made every `interval` have failed for longer than an election takes.
   bool is_out_of_touch(Duration interval) const;
+  // And none has even been answered late.
+  bool is_cut_off(Duration interval) const;
+  // Or they have lately been late again and again. A takeover might then not be in time.
+  bool is_unreliable(Duration interval) const;
 
   // Keeps writing, at least every `interval`.
   void advance(Duration interval);
@@ -215,6 +219,9 @@ class ArbiterSession {
   Duration round_trip_{};
   Time late_at_ = Time::min();
   Time in_touch_at_ = clocks_.now;  // outlasts a change of the record
+  Time answered_at_ = clocks_.now;  // the same, but late answers count too
+  Time first_late_at_{};            // of those that have come with no long gap
+  Time unreliable_until_ = Time::min();
   Time epoch_began_at_ = clocks_.now;
   int lonely_writes_ = 0;
   int64_t others_writes_ = 0;

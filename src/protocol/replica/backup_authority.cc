@@ -104,7 +104,7 @@ void Backup::keep_session() {
   if (gives_up_on_winner()) return;
 
   std::optional<std::string> why = doubt();
-  if (why && session.is_out_of_touch(replica_.settings.touch_interval))
+  if (why && session.is_cut_off(replica_.settings.touch_interval))
     cut_off_at_ = replica_.clocks.awake;
   // From the swap on, this replica is silent until its guest can serve.
   if (primary_is_demoted() && !why && agreeing() && !installer_.installing() &&

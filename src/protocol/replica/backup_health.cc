@@ -104,7 +104,7 @@ Obstacle Backup::own_obstacle() const {
   if (keeps_drift_ &&
       replica_.environment.stale_image_bytes() > tuning::kStaleBytesThatStallTakeover)
     return Obstacle::kTwinHasDrifted;
-  return replica_.session->is_out_of_touch(replica_.settings.touch_interval)
+  return replica_.session->is_unreliable(replica_.settings.touch_interval)
              ? Obstacle::kBackupWithoutArbiter
              : Obstacle::kNone;
 }
