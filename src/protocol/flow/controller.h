@@ -226,6 +226,7 @@ class Controller {
   void follow_delays(const Readings& readings);
   void follow_work(const Readings& readings, Duration elapsed);
   void follow_network(const Readings& readings, Duration elapsed);
+  bool slows_guest_for_joiner(const Readings& readings);
   void ease_backlog(const Readings& readings, Causes causes);
   bool guest_runs(const Readings& readings) const;
   double backups_slowness() const;
@@ -261,6 +262,7 @@ class Controller {
   Time loaded_at_{};   // when load last explained all of it
   Brake brake_;
   Time takes_turns_until_{};
+  Time backlog_may_drain_until_ = Time::max();  // before the guest is held for this joiner
   Time awaited_disk_at_ = Time::min();
 
   Cause cause_ = Cause::kNone;

@@ -404,7 +404,39 @@ TEST_F(ImageIsBehind, ButAJoinerLeavesAGuestWithALongBacklogMostOfItsTime) {
     readings.image_bytes += 100'000;
     if (controller.pushes_back()) held += 1ms;
   });
-  support::known_bug(430, [&] { EXPECT_LT(held, 5s); });
+  EXPECT_LT(held, 5s);
+}
+
+struct JoinerIsOutrun : ImageIsBehind {
+  JoinerIsOutrun() {
+    controller.on_backup_gone();
+    readings.backup_lag = {};
+    readings.outruns_joiner = true;
+  }
+  // Clients need `load` of each ms of the guest's. Says for how long the guest was held.
+  Duration serve(Duration time, Duration load) {
+    Duration held{};
+    run(time, [&] {
+      readings.image_bytes += 100'000;
+      const Duration ran = controller.pushes_back() ? 0ms : 1ms;
+      held += 1ms - ran;
+      readings.input_wait = std::max(readings.input_wait + load - ran, Duration{});
+    });
+    return held;
+  }
+};
+
+TEST_F(JoinerIsOutrun, AnEarlierBacklogDrainsAndThenTheGuestIsSlowed) {
+  readings.input_wait = 2s;
+  serve(3s, 500us);
+  EXPECT_LT(readings.input_wait, 1s);
+  EXPECT_GT(serve(4s, 500us), 2s);
+}
+
+TEST_F(JoinerIsOutrun, AnOverloadThatLastsDoesNotCostTheSecondCopy) {
+  readings.input_wait = 2s;
+  serve(10s, 1200us);
+  EXPECT_GT(serve(4s, 1200us), 2s);
 }
 
 TEST_F(ControllerTest, GuestIsHeldWhileItsImageWaitsForTheDisk) {

@@ -270,6 +270,9 @@ inline constexpr int kPushBackAtLagLimits = 2;
 // While it works off the input that waited through its last hold, it may run for the second.
 inline constexpr Duration kShortestTurn = 40ms;
 inline constexpr Duration kLongestTurn = 160ms;
+// A guest that works off a backlog writes as fast as it can, and so outruns a joiner. It gets this
+// long before it is held for that. Then it is overloaded, and the second copy comes first.
+inline constexpr Duration kJoinerLetsBacklogDrainFor = 10s;
 // No fault holds output for 1 s. A backup's lease ends this many hold limits after the oldest
 // output was made, however slow the link, which leaves time for the arbiter and for the guest to
 // resend.
