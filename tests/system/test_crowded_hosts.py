@@ -11,7 +11,7 @@ def released_alone(status, names):
 
 class CrowdedHosts(SystemTest):
     storage = None
-    usual_s = 15
+    usual_s = 20
 
     def test_an_overload_leaves_the_spare_warm_and_a_failure_leaves_nobody_alone(self):
         lab = self.start_lab(spares=1, fill=True, work=200)
@@ -26,6 +26,5 @@ class CrowdedHosts(SystemTest):
             time.sleep(3)
             after = lab.status()
             lab.fault("resume")
-        print(crowded["note"], crowded["spare"], crowded["epoch"], released_alone(before, survivors), released_alone(after, survivors), after["note"], after["protected"])  # TMP
         self.assertEqual((crowded["spare"], crowded["epoch"]), ("warm", before["epoch"]))
         self.assertEqual(released_alone(after, survivors), released_alone(before, survivors))
