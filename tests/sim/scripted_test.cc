@@ -68,6 +68,8 @@ TEST(Scripted, ClientsFinishSoonAfterARunOfCrashes) {
   expect_to_pass("client_backs_off_through_crashes");
 }
 
+TEST(Scripted, ATrialEndsThoughSwitchoversAreAskedFor) { expect_to_pass("switchover_in_trial"); }
+
 TEST(Scripted, ATrialIsHandedOnWhicheverLaneEndsFirst) {
   expect_to_pass("lane_ends_before_last_words");
 }

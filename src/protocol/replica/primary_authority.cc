@@ -322,6 +322,7 @@ bool Primary::wants_switchover() const {
 }
 
 bool Primary::may_switch_over() const {
+  if (replica_.crash_trial.is_under_way()) return false;  // the successor would begin it anew
   if (!wants_switchover() || !is_in_step()) return false;
   if (owed_batch_) return false;  // no batch may follow the last cut
   if (deploy_.is_under_way()) return false;
