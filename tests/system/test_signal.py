@@ -160,6 +160,14 @@ class Signal(ServerTest):
             self.assertIn("has been given", reload(lab, "--id", "7").stdout)
             self.assertEqual(ask(client, "heard"), [1])
 
+    def test_a_harmless_one_is_given_to_a_server_that_would_end_without_input(self):
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        idle = "__import__('signal').signal(1, lambda *_: 0), threading.Timer(100, os._exit, [0]).start()"
+        self.assertIsNone(ask(self.connect(lab, 30), f"[{idle}][1]"))
+        result = reload(lab)
+        with self.known_bug(956):
+            self.assertEqual(result.returncode, 0)
+
     def test_nginx_is_not_reloaded(self):
         site = self.enterContext(Site())
         lab = self.start_server(site.command, set=site.settings, storage=None)
