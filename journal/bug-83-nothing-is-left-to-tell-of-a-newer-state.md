@@ -74,7 +74,7 @@ At first a lone primary too stayed silent after an announcement, though etcd sho
 
 At first a replica looked for that evidence only after a gap of a second. In one run of nine, the lab paused a backup, replaced it, killed its primary and restored etcd by `etcdctl` within 0.9 s, and that backup took over with its old state.
 Now two signs count however short the gap. Members that start again from copied folders are in a new term, and an answer in a new term vouches for nobody until the partner has spoken, or everybody has been asked.
-And `etcdctl` begins the log again, which is looked at beside each swap, and beside the write that prepares for one. A member that doesn't tell its log within 0.4 s, or `arbiter.timeout_ms` if that is longer, is believed, or it could hold up every takeover.
+And `etcdctl` begins the log again, which is looked at beside each swap, and beside the write that prepares for one. At first a member that didn't tell its log within 0.4 s was believed. Now that write's outcome is unknown, and the next goes to another member and asks in the other way. A member that is slow to tell so costs a takeover 0.4 s or more.
 All members' virtual machines, reverted within a second, show neither sign. The replica is then told just what it is in an ordinary takeover, and to ask first would add half a second to each of those.
 
 A joiner's acks also ended its primary's gap, and with that the meaning of an announcement, though a joiner knows only what its primary has sent it. Only a partner's word counts now. That was found by reading.
@@ -92,7 +92,7 @@ The short gaps have `HoweverBrieflyItHasSleptIfTheArbiterWasRestarted` and the t
 The table's rows have tests in the same file, in [etcd_test.cc](../src/io/etcd/etcd_test.cc) and in [test_old_states.py](../tests/system/test_old_states.py), and `sim_catches_later_record_forgotten`.
 
 A tester saw one more thing, which has no test. If the files name a copy of etcd while the old one still runs, an election of that one can pass for its end, and a replica moves to the copy: in 1 of 30 elections, on crowded cores. Stop the old etcd before the files name its copy.
-And by reading, a swap is confirmed unchecked if the look at etcd's log beside it takes over 400 ms.
+The look at the log that goes unanswered has `NoDecisiveWriteIsConfirmedWhileTheLookAtTheLogGoesUnanswered`.
 
 ## What a third machine closes
 

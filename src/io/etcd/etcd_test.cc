@@ -211,8 +211,8 @@ TEST_F(Arbiter, AWriteThatLandsLateLeavesTheSideValueOfALaterOne) {
   }
 }
 
-void expect_no_decisive_write_after_restoration(TestEtcd& member, const std::string& endpoint) {
-  Etcd etcd({.endpoints = {endpoint}}, kPatient);
+// Gives a decisive write.
+EtcdRequest learn_log(Etcd& etcd) {
   await_answer(etcd);
   for (int times = 0; times < 400; ++times) etcd.execute(write(Kind::kOverwrite, "a"));
   EtcdRequest touch = swap("a", 1, "a");
@@ -224,6 +224,24 @@ void expect_no_decisive_write_after_restoration(TestEtcd& member, const std::str
   });
   touch.checks_log = true;
   eventually([&] { return etcd.execute(touch).outcome == Outcome::kDone; });
+  return touch;
+}
+
+TEST_F(Arbiter, NoDecisiveWriteIsConfirmedWhileTheLookAtTheLogGoesUnanswered) {
+  TestEtcd member;
+  const TestProxy proxy(member, "/v3/maintenance/status /metrics", 504);
+  Etcd etcd({.endpoints = {member.url()}}, kPatient);
+  const EtcdRequest touch = learn_log(etcd);
+  etcd.take_up(EtcdAccess(config::Arbiter{.endpoints = {proxy.url()}}));
+  await_answer(etcd);
+  EXPECT_THAT(describe(etcd.execute(touch)), HasSubstr("how far its log has come"));
+  etcd.take_up(EtcdAccess(config::Arbiter{.endpoints = {member.url()}}));
+  EXPECT_EQ(etcd.execute(touch).outcome, Outcome::kDone);
+}
+
+void expect_no_decisive_write_after_restoration(TestEtcd& member, const std::string& endpoint) {
+  Etcd etcd({.endpoints = {endpoint}}, kPatient);
+  EtcdRequest touch = learn_log(etcd);
   member.restore_snapshot();
   await_answer(etcd);
   touch.new_value = "b";
