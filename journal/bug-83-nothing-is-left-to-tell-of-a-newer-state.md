@@ -91,7 +91,7 @@ The wait has `RestartedMembersTest` there, tests in [test_late_disks.py](../test
 The short gaps have `HoweverBrieflyItHasSleptIfTheArbiterWasRestarted` and the two after it, and `DecisiveWriteIsNotConfirmedByAnEtcdThatWasRestored`; the joiner has `JoinersAcksProveNothingOfALonePrimarysState`. The simulator runs that code, but has no check of its own for it.
 The table's rows have tests in the same file, in [etcd_test.cc](../src/io/etcd/etcd_test.cc) and in [test_old_states.py](../tests/system/test_old_states.py), and `sim_catches_later_record_forgotten`.
 
-A tester saw one more thing, which has no test. If the files name a copy of etcd while the old one still runs, an election of that one can pass for its end, and a replica moves to the copy: in 1 of 30 elections, on crowded cores. Stop the old etcd before the files name its copy.
+A tester saw one more thing. If the files named a copy of etcd while the old one still ran, one failed read of that passed for its end, and a replica moved to the copy: in 1 of 30 elections, on crowded cores. The old one must now have been silent for 4 s, which [test_upkeep.py](../tests/system/test_upkeep.py) checks. No wait can tell a longer outage from its end. Stop the old etcd before the files name its copy.
 The look at the log that goes unanswered has `NoDecisiveWriteIsConfirmedWhileTheLookAtTheLogGoesUnanswered`.
 
 ## What a third machine closes

@@ -340,6 +340,15 @@ class Etcd(UpkeepTest):
             self.wait_for_advice(lab, "a", "another etcd")
             self.assertEqual(lab.kill("a")["primary"], "b")
 
+    def test_nor_as_soon_as_the_original_fails_to_answer_once(self):
+        lab = self.start_lab()
+        change_settings(lab, "b", "arbiter", endpoints=[self.start_copy_of_etcd(lab)])
+        self.wait_for_advice(lab, "b", "another etcd")
+        self.assert_succeeds(lab.run_on("b", ["nft", SHUT_OUT_OLD_ETCD]))
+        shut_out_at = time.monotonic()
+        lab.wait_for("the move", lambda _: "reached by new settings" in lab.log("b"), 30)
+        self.assertGreater(time.monotonic() - shut_out_at, 2.5)
+
     def test_an_empty_etcd_is_not_taken_during_a_brief_outage(self):
         lab = self.start_lab()
         change_settings(lab, "b", "arbiter", endpoints=[self.start_copy_of_etcd(lab, is_empty=True)])

@@ -16,6 +16,7 @@ using Outcome = io::EtcdReply::Outcome;
 
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kEtcdIsGoneAfter = 60s;
+constexpr Duration kLongestElection = 4s;
 constexpr Duration kFirstPauseAfterRefusal = 10s;
 constexpr Duration kLongestPauseAfterRefusal = 60s;
 // The endpoints in use may fall silent, which can't be told from an overload.
@@ -194,6 +195,8 @@ void Upkeep::refuse_another_etcd(const io::EtcdAccess& access, const std::string
         "The new ones lead to an etcd without this pair's record, and the old one may yet come "
         "back.");
   }
+  if (may_be_back && !is_agent && Clock::now() < etcd_answered_at_ + kLongestElection)
+    throw Error("The new ones may lead to a copy of etcd, and the old one may yet come back.");
 }
 
 // Other machines may be using that etcd already, and `create` there must learn whom to ask.
