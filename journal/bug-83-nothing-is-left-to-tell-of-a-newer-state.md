@@ -33,7 +33,7 @@ With a longer gap, run A has a second fault, such as a pause of the backup, and 
 But they are read only every 10 s. So the replica would be told the same in a run in which the members were restarted in turn during those seconds, and the primary then died with etcd's leader. P3 covers that run.
 
 **3. A partner's machine that comes back, and has forgotten too.** After a power cut, its disk was wiped or put back, and so was etcd. That is the same, to every machine, as a power cut at the moment of the snapshot, from which P7 demands a return, also with one disk wiped.
-A living replica is misled only by a disk that was put back to a copy which etcd's snapshot doesn't expose, or, where the partner's disk doesn't count or was struck since, by a kept record that was lost. That record is synced, but answers don't wait for it.
+A living replica is misled only by a disk that was put back to a copy which etcd's snapshot doesn't expose, or, where the partner's disk doesn't count or was struck since, by a kept record that is the snapshot's own. One that is missing or older [no longer vouches](bug-255-a-disk-served-though-the-spare-knew-of-a-later-record.md). That record is synced, but answers don't wait for it. To hold a lone replica's first answer for that sync, where no disk counts, has not been tried.
 No promise forces a living replica to serve there. It does so since otherwise no word of any machine could ever end its wait.
 
 **4. An operator's revival beside a replica that is out of reach.** A lone primary that was away for a revival and for a rollback that hides it is told just what it is after a restart of etcd. It could only wait for an operator after each of those, and doesn't.

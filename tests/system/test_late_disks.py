@@ -148,6 +148,29 @@ class LateDisks(PowerCutTest):
         lab.fault("restart")
         lab.wait_for("the news", lambda _: "etcd has been rolled back" in lab.log(stale), SERVES_WITHIN_S)
 
+    def test_also_if_the_disk_that_was_wiped_did_not_count_in_etcds_snapshot(self):
+        lab, count = self.start_counter(spares=1, set="machine.warm_spare=false")
+        wait_steady(lab)
+        before = lab.status()
+        stale, wiped = before["primary"], before["backup"]
+        [spare] = set("abc") - {stale, wiped}
+        lab.wait_for("the spare", lambda _: "Standing by" in lab.log(spare))
+        lab.fault(f"slow-disk {wiped}")
+        lab.wait_for("the strike", lambda now: count() and is_left_out(wiped, now), 30)
+        for words in ("snapshot arbiter", "heal"):
+            lab.fault(words)
+        wait_steady(lab, 30)
+        lab.kill(stale)
+        count()
+        wait_steady(lab, 30)
+        for words in ("kill all", f"wipe {wiped}", "rollback arbiter"):
+            lab.fault(words)
+        with lab.disk(stale) as state:  # as if it had died before it kept the record that lists both disks
+            (state / "records/lab").unlink()
+        self.boot(lab, *MEMBERS, stale, wiped)
+        status = lab.wait_for("a verdict", lambda now: now["serving"] or "which is silent" in lab.log(stale), 20)
+        self.assertFalse(status["serving"])
+
     def lose_a_replica_with_etcd(self, role, beforehand=lambda lab: None):
         """The other waits for that machine, and then nothing is lost. Gives the lab, and the other."""
         lab, count = self.start_counter()

@@ -39,7 +39,8 @@ Canvass::Canvass(Environment& environment, const Settings& settings, const Clock
       clocks_(clocks),
       last_request_id_(last_request_id),
       session_(session),
-      latest_seen_(decode_record(environment.kept_record())) {}
+      latest_seen_(decode_record(environment.kept_record())),
+      is_hearsay_(!is_first_hand(environment.kept_record())) {}
 
 void Canvass::meet(const Record& record, bool is_in_use) {
   // Otherwise its introduction could replace a notice of a later state, from its last life.
@@ -48,9 +49,11 @@ void Canvass::meet(const Record& record, bool is_in_use) {
       (latest_seen_->lineage == record.lineage && !latest_seen_->is_later_than(record));
   const bool stands_by = !session_ && record.backup && knows_no_better;
   const bool is_overtaken = !is_in_use && latest_seen_ && latest_seen_->is_later_than(record);
-  if (record != latest_seen_ && !is_overtaken) {
+  has_seen_record_in_use_ |= is_in_use;
+  if ((record != latest_seen_ && !is_overtaken) || (is_hearsay_ && is_in_use)) {
     latest_seen_ = record;
-    environment_.keep_record(encode_record(record));
+    is_hearsay_ = !has_seen_record_in_use_;
+    environment_.keep_record(encode_kept_record(record, is_hearsay_));
   }
   stands_by_for_ =
       stands_by ? std::optional(Era(record.lineage, record.restoration)) : std::nullopt;
@@ -272,7 +275,8 @@ Canvass::PartnersMachine Canvass::judge_partners_machine(const Testimony& testim
   if (testimony.disk_is_ahead) return PartnersMachine::kCannotTell;
   const Record& record = session_->record();
   if (testimony.is_undecided && !record.disks.empty()) return PartnersMachine::kCannotTell;
-  if (record.disk_of(testimony.witness.name) == nullptr) return PartnersMachine::kHasNothingLater;
+  if (record.disk_of(testimony.witness.name) == nullptr)
+    return testimony.is_hearsay ? PartnersMachine::kCannotTell : PartnersMachine::kHasNothingLater;
   if (!testimony.stored) return PartnersMachine::kCannotTell;
   return *testimony.stored > session_->saved() ? PartnersMachine::kHasLaterDisk
                                                : PartnersMachine::kHasNothingLater;

@@ -32,6 +32,7 @@ class Canvass {
   // no replica is seen to use this.
   void meet(const Record& record, bool is_in_use = true);
   const std::optional<Record>& latest_seen() const { return latest_seen_; }
+  bool is_hearsay() const { return is_hearsay_; }  // see Testimony
   const std::vector<std::string>& acquaintances() const { return acquaintances_; }
 
   // The other replica had not gone on alone by then.
@@ -123,6 +124,8 @@ class Canvass {
   std::optional<ArbiterSession>& session_;
   std::vector<std::string> acquaintances_;  // the latest last
   std::optional<Record> latest_seen_;
+  bool is_hearsay_;
+  bool has_seen_record_in_use_ = false;  // this process has, so it has forgotten nothing since
   std::optional<Record> yielded_under_;
   size_t addresses_ = 1;  // at which members can be asked
   size_t members_ = 1;    // by the arbiter's own list

@@ -19,6 +19,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   if (json.contains("stored")) testimony.stored = json.at("stored").get<store::Position>();
   if (json.contains("versions")) testimony.versions = json.at("versions").get<Versions>();
   testimony.is_undecided = json.value("undecided", false);
+  testimony.is_hearsay = json.value("hearsay", false);
   testimony.makes_way = json.value("makes_way", false);
   if (json.contains("cannot_revive"))
     testimony.cannot_revive = json.at("cannot_revive").get<uint64_t>();
@@ -53,6 +54,7 @@ std::string encode_testimony(const Testimony& testimony) {
   if (testimony.is_deaf) json["deaf"] = true;
   if (testimony.answers) json["answers"] = true;
   if (testimony.is_undecided) json["undecided"] = true;
+  if (testimony.is_hearsay) json["hearsay"] = true;
   if (testimony.makes_way) json["makes_way"] = true;
   if (testimony.cannot_revive) json["cannot_revive"] = *testimony.cannot_revive;
   if (testimony.checkpoint) json["checkpoint"] = *testimony.checkpoint;

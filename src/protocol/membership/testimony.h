@@ -18,6 +18,8 @@ struct Testimony {
   bool answers = false;                    // likewise: its server listens, and output can leave
   bool has_lost_record = false;            // so an operator may revive it at any moment
   std::optional<Record> latest_seen;       // by a machine that has no state
+  // It has only read that since the service went down, so it may have forgotten a later one.
+  bool is_hearsay = false;
   std::optional<Record> found;  // in a notice: what the arbiter held in place of `record`
   bool would_claim = false;     // it stands by, and a spare may summon it
   bool has_joiner = false;      // it has a standby, and is bringing a new backup up to date

@@ -86,6 +86,7 @@ void Recovery::on_testimony(const Testimony& testimony) {
 }
 
 void Recovery::testify(Testimony& testimony) const {
+  testimony.is_hearsay = replica_.canvass.is_hearsay();
   if (!replica_.settings.stores || (found_ && found_->condition == Condition::kEmpty)) {
     testimony.cannot_revive = 0;
   } else if (!is_looking_at_disk() && (!has_checkpoint() || cannot_load())) {
@@ -314,11 +315,11 @@ std::optional<std::string> Recovery::reason_to_wait_for_bystanders() const {
   }
   if (!silent || is_revival() || has_waited_enough()) return std::nullopt;
   for (const auto& [name, address] : others()) {
-    // A disk that didn't count has lost nothing, so its machine's kept record is as good as a
-    // spare's.
-    if (record_.value().disk_of(name) == nullptr && members_.has_heard_enough(clocks_.now))
-      continue;
     const auto found = witnesses_.find(name);
+    // If its disk didn't count, a record that it has really kept is as good as a spare's.
+    const bool remembers = found != witnesses_.end() && !found->second.testimony.is_hearsay;
+    if (remembers && record_.value().disk_of(name) == nullptr && members_.has_heard_enough(clocks_.now))
+      continue;
     if (found != witnesses_.end() &&
         (found->second.testimony.stored || found->second.testimony.makes_way))
       continue;
