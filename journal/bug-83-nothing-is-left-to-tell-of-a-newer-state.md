@@ -29,8 +29,10 @@ In run B those two are cut off at t, and the primary goes alone, answers a clien
 The backup's memory, its disk, its clock and each message that it gets are the same in both. P3 forces it to serve in A, within 2 s, so it serves in B.
 With a longer gap, run A has a second fault, such as a pause of the backup, and P3 no longer applies. Serving there rests on an assumption and not on this proof: that a process which has not restarted, and whose count of requests has not fallen, has kept its memory.
 
-**2. A restoration within 1.5 s** of the replica's last contact with most members or its partner, from copied folders. The partner must go alone, answer and die in that time too. This is an assumption about time, and no impossibility, since the members' `/metrics` would show a restart.
-But they are read only every 10 s. So the replica would be told the same in a run in which the members were restarted in turn during those seconds, and the primary then died with etcd's leader. P3 covers that run.
+**2. A restoration within 1.5 s** of the replica's last contact with most members or its partner, from copied folders. The partner must go alone, answer and die in that time too. This is closed wherever the members' `/metrics` can be read.
+In a new term, a replica whose partner is silent inspects the members before it goes on. If most have been restarted, it waits as after a long gap. Each new term also brings the routine inspections forward, so that an earlier restart is not taken for that one.
+The cost: if most members are restarted in turn, and within 10 s the primary dies with etcd's leader, the backup can wait for that primary's machine.
+Members that don't answer the inspection within 0.5 s, or that a load balancer hides, are believed. Behind one, a primary that dies with etcd's leader looks just the same, and P3 covers that run.
 
 **3. A partner's machine that comes back, and has forgotten too.** After a power cut, its disk was wiped or put back, and so was etcd. That is the same, to every machine, as a power cut at the moment of the snapshot, from which P7 demands a return, also with one disk wiped.
 A living replica is misled only by a disk that was put back to a copy which etcd's snapshot doesn't expose, or, where the partner's disk doesn't count or was struck since, by a kept record that is the snapshot's own. One that is missing or older [no longer vouches](bug-255-a-disk-served-though-the-spare-knew-of-a-later-record.md). That record is synced, but answers don't wait for it. To hold a lone replica's first answer for that sync, where no disk counts, has not been tried.
@@ -43,7 +45,7 @@ In the third the backup is told all that it is in the first, and the primary and
 So the simulator must excuse such a run, and does so only where that run's own facts show that nothing could have warned the backup.
 
 **A try at the longer gap.** A replica was made to wait for its partner's machine after every gap of over 2 s, whatever the members said. The first expected failure then passed, and so did 1,000 simulated runs.
-But seven tests of takeovers failed, among them `HealthyPairNeedsNoArbiterButALoneReplicaDoes`: any outage of etcd beside one dead machine then took a revival, which resets every connection and makes the operator serve that same state on no better evidence. It was undone. Way 2 was not tried.
+But seven tests of takeovers failed, among them `HealthyPairNeedsNoArbiterButALoneReplicaDoes`: any outage of etcd beside one dead machine then took a revival, which resets every connection and makes the operator serve that same state on no better evidence. It was undone.
 
 ## The evidence that is used
 

@@ -82,7 +82,7 @@ void Canvass::advance() {
   while (!rounds_.empty() && rounds_.front().asked_at + kForgetAfter < now) rounds_.pop_front();
   const bool is_held_back = session_->is_held_back();
   const bool arbiter_is_back = !std::exchange(was_held_back_, is_held_back) && is_held_back;
-  const bool is_due = rounds_.empty() || now >= rounds_.back().asked_at + kAskEvery;
+  const bool is_due = rounds_.empty() || now >= rounds_.back().asked_at + kAskEvery || (must_inspect() && !rounds_.back().inspects);
   if (has_reason_to_ask() && (is_due || arbiter_is_back)) ask_everybody();
   const bool was_out_of_touch = now > in_touch_at_ + kArbiterMayForgetWithin;
   const bool holds = (was_out_of_touch || doubted_since_) && !has_found_nobody();
@@ -99,7 +99,18 @@ bool Canvass::has_reason_to_ask() const {
 }
 
 bool Canvass::has_found_nobody() const {
-  return has_asked_everybody() && members_vouch() && hears_most_members();
+  return has_asked_everybody() && members_vouch() && hears_most_members() && (!must_inspect() || has_inspected());
+}
+
+bool Canvass::must_inspect() const {
+  return session_->partner() != nullptr && session_->trust() == ArbiterSession::Trust::kSound && term_differed_at_ > in_touch_at_;
+}
+
+bool Canvass::has_inspected() const {
+  return std::ranges::any_of(rounds_, [&](const Round& round) {
+    if (!round.inspects || round.asked_at <= in_touch_at_) return false;
+    return round.awaited_inspections.empty() || 2 * round.never_restarted.size() >= members_ || clocks_.now > round.asked_at + kSilentAfter;
+  });
 }
 
 // A joiner has only a copy of this replica's own state, and so knows of no other.
@@ -117,6 +128,10 @@ bool Canvass::has_partner() const {
 // The session has yet to see this answer.
 void Canvass::note_term_of_write(const std::string& term) {
   const bool is_new = std::exchange(term_of_writes_, term).value_or(term) != term;
+  // Or a restart that is long past would be taken for one in the next gap.
+  for (Inspection& each : inspections_) {
+    if (is_new) each.due_at = clocks_.now;
+  }
   if (!is_new || !has_partner() || has_found_nobody()) return;
   doubted_since_ = clocks_.now;
   session_->doubt_answers(true);
@@ -143,10 +158,12 @@ void Canvass::ask_everybody() {
   // No record names it yet, if the outcome of its enrolment is unknown.
   if (const Member* partner = session_->partner()) remember(*partner);
   Round round{.asked_at = clocks_.now, .first_id = last_request_id_ + 1};
-  const bool needs_lives = session_->is_held_back() && !members_vouch();
+  round.inspects = (session_->is_held_back() && !members_vouch()) || must_inspect();
   for (size_t member = 0; member < addresses_; ++member) {
     ask_member(ArbiterRequest::Kind::kRecall, member);
-    if (needs_lives) ask_member(ArbiterRequest::Kind::kInspect, member);
+    if (!round.inspects) continue;
+    ask_member(ArbiterRequest::Kind::kInspect, member);
+    round.awaited_inspections.insert(last_request_id_);
   }
   for (const std::string& address : acquaintances_)
     environment_.ask_machine(++last_request_id_, address);
@@ -169,6 +186,7 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   addresses_ = reply.members;
   members_ = reply.cluster_size == SIZE_MAX ? addresses_ : reply.cluster_size;
   const bool succeeded = reply.outcome != ArbiterReply::Outcome::kUnknown;
+  if (succeeded && term_ != reply.term) term_differed_at_ = clocks_.now;
   if (succeeded && (std::exchange(term_, reply.term) != reply.term || reply.term_may_recur))
     term_changed_at_ = clocks_.now;
   // One member's own term, as a recall gives it, may be anything.
@@ -193,11 +211,17 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   }
   Round* round = answer_in_round(reply.id);
   if (round == nullptr) return reply.life.has_value();
+  round->awaited_inspections.erase(reply.id);
   if (succeeded) heed(reply, *round);
   if (reply.life) {
     const auto since = lives_.note(reply.member_id, *reply.life, round->asked_at, clocks_.now);
     if (since.same_process <= in_touch_at_) round->never_restarted.insert(reply.member_id);
     if (since.kept_memory <= in_touch_at_) round->never_forgot.insert(reply.member_id);
+    if (since.was_restarted && since.same_process > in_touch_at_) round->restarted.insert(reply.member_id);
+    if (2 * round->restarted.size() > members_ && most_seen_restarted_at_ <= in_touch_at_) {
+      most_seen_restarted_at_ = clocks_.now;
+      members_proven_at_ = Time::min();
+    }
   }
   if (reply.is_complaint) count_member_that_is_up(*round);
   if (succeeded && round->recalled.insert(reply.member_id).second) count_member_that_is_up(*round);
@@ -234,7 +258,7 @@ void Canvass::count_members_that_remember(const Round& round) {
                                  round.partners_machine == PartnersMachine::kHasNothingLater;
   if ((round.recalled.size() >= enough && hides_no_snapshot) ||
       recalled_of(round.never_forgot) > members_ / 2)
-    note_vouching(round);
+    members_proven_at_ = std::max(members_proven_at_, round.asked_at);
 }
 
 void Canvass::note_vouching(const Round& round) {
@@ -283,7 +307,8 @@ Canvass::PartnersMachine Canvass::judge_partners_machine(const Testimony& testim
 }
 
 bool Canvass::members_cannot_have_forgotten() const {
-  return clocks_.now < std::max(in_touch_at_, members_vouched_at_) + kMemberMayForgetWithin;
+  const Time sure_at = most_seen_restarted_at_ > in_touch_at_ ? members_proven_at_ : std::max({in_touch_at_, members_vouched_at_, members_proven_at_});
+  return clocks_.now < sure_at + kMemberMayForgetWithin;
 }
 
 // Only an operator could have gone on without a replica that has no partner. But a joiner may yet

@@ -9,7 +9,8 @@
 //
 // A replica that stays in touch waits for none of this. That takes the arbiter to need a second to
 // come back from a loss, and a member a second and a half to vote again after one. But a new term
-// makes a gap of any length count, since the arbiter may have been restarted from a copy.
+// makes a gap of any length count, since the arbiter may have been restarted from a copy. So
+// the members are then inspected, and if most have been restarted, no gap is too short to matter.
 #pragma once
 
 #include <deque>
@@ -84,6 +85,9 @@ class Canvass {
     std::set<std::string> recalled;
     std::set<std::string> never_restarted;
     std::set<std::string> never_forgot;
+    std::set<std::string> restarted;  // and first seen to be so in this gap
+    bool inspects = false;
+    std::set<uint64_t> awaited_inspections;  // their IDs
     PartnersMachine partners_machine = PartnersMachine::kCannotTell;
     std::map<std::string, uint64_t> spares;  // the IDs of questions that notices have led to
   };
@@ -116,6 +120,8 @@ class Canvass {
   bool members_vouch() const;
   bool hears_most_members() const;
   bool has_asked_everybody() const;
+  bool must_inspect() const;
+  bool has_inspected() const;
 
   Environment& environment_;
   const Settings& settings_;
@@ -136,6 +142,9 @@ class Canvass {
   Time in_touch_at_ = Time::min();
   Time announced_at_ = Time::min();
   Time members_vouched_at_ = Time::min();
+  Time members_proven_at_ = Time::min();  // by more than the gap's being short
+  Time most_seen_restarted_at_ = Time::min();
+  Time term_differed_at_ = Time::min();
   std::string term_;
   Time term_changed_at_ = Time::min();
   std::optional<std::string> term_of_writes_;

@@ -400,6 +400,21 @@ TEST_F(RestartedMembersTest, BackupServesNoOldStateThoughNothingIsLeftOfTheNewer
   EXPECT_THAT(b().status().note, HasSubstr("out of touch"));
 }
 
+TEST_F(RestartedMembersTest, NorIfTheyWereRestoredWithinAMoment) {
+  pair.run(3s);
+  b().frozen = true;
+  ScriptedArbiter snapshot = pair.arbiter;
+  snapshot.term = "after a restart";
+  snapshot.lives.fill(MemberLife{"later"});
+  ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }, 900ms));
+  pair.run(20ms);
+  pair.kill('A');
+  pair.arbiter = snapshot;
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 10s));
+  EXPECT_THAT(b().status().note, HasSubstr("out of touch"));
+}
+
 TEST_F(RestartedMembersTest, BackupWaitsUntilItsPartnersMachineIsBack) {
   const std::string kept = a().kept_record();
   lose_primary_in_a_gap(2);
