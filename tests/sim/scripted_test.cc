@@ -161,8 +161,7 @@ TEST(Scripted, AFounderThatNeverHeardOfItsClaimMayStartAgain) {
 TEST(Scripted, ALoneDeployOnAFailingDiskEnds) { expect_to_pass("deploy_on_failing_disk"); }
 
 TEST(Scripted, APrimaryGoesOnAfterItsJoinerHasLostItsDisk) {
-  const std::string failure = failure_of("joiners_disk_wiped", kStaysUnprotected);
-  support::known_bug(377, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("joiners_disk_wiped");
 }
 
 TEST(Scripted, APairOutlastsTheLossOfItsRecordWhileADiskIsStruck) {

@@ -142,8 +142,9 @@ void Canvass::inspect_members() {
   inspections_.resize(addresses_);
   const auto due = std::ranges::min_element(inspections_, {}, &Inspection::due_at);
   const Record& record = session_->record();
-  const bool is_alone = !record.backup && record.primary.name == settings_.name;
-  if (is_alone || clocks_.now < std::max(due->due_at, may_inspect_at_)) return;
+  const bool is_alone = !record.backup && record.primary.name == settings_.name && record.disks.size() < 2;
+  // It may have a partner, and be cut off, before there is time to ask.
+  if ((is_alone && due->id != 0) || clocks_.now < std::max(due->due_at, may_inspect_at_)) return;
   ask_member(ArbiterRequest::Kind::kInspect, due - inspections_.begin());
   *due = {last_request_id_, clocks_.now, clocks_.now + kInspectEvery, due->retry_after};
   may_inspect_at_ = clocks_.now + kInspectionTakes;
