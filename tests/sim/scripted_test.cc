@@ -177,8 +177,7 @@ TEST(Scripted, ARestorationIsNotRepeatedAtAnotherArbiter) {
 }
 
 TEST(Scripted, AnOldPrimaryRejoinsAfterARollbackInItsSwitchover) {
-  const std::string failure = failure_of("rollback_in_switchover", kStaysUnprotected);
-  support::known_bug(322, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("rollback_in_switchover");
 }
 
 TEST(Scripted, AJoinerThatMissedARestorationKnowsItsOwnPair) {
@@ -202,8 +201,7 @@ TEST(Scripted, AStandbyThatDistrustsTheRecordKeepsItsState) {
 }
 
 TEST(Scripted, AStandbyThatDistrustsTheRecordRejoinsWithoutARestart) {
-  const std::string failure = failure_of("distrustful_standby", kStaysUnprotected);
-  support::known_bug(250, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("distrustful_standby");
 }
 
 TEST(Scripted, TheEndOfAnOverloadPassesForNoStuckGuest) {

@@ -359,13 +359,15 @@ void ArbiterSession::on_notice(const Testimony& notice) {
 bool ArbiterSession::on_testimony(const Testimony& testimony) {
   const Record& theirs = testimony.record.value();
   on_living_replica(testimony.witness, theirs);
-  if (partner() == nullptr || testimony.witness != *partner() || !theirs.names(self_)) return false;
-  // The partner has put it out and got no further, so the arbiter has lost nothing that matters.
-  if (trust_ == Trust::kRolledBack && !forked_ && !testimony.has_lost_record &&
-      theirs.stands_by(self_) && theirs.is_later_than(record_) && theirs == found()) {
+  if (partner() == nullptr || testimony.witness != *partner()) return false;
+  // The partner has put it out, with all that it had released, and the arbiter has the partner's
+  // record. So the arbiter has lost nothing that matters.
+  const bool is_put_out = is_same_restoration(theirs, record_) && theirs.is_later_than(record_) && theirs.primary != self_ && theirs.backup != self_;
+  if (trust_ != Trust::kSound && is_put_out && !testimony.has_lost_record && theirs == found()) {
     tally_ = 0;
     adopt(theirs, seen_version_);
   }
+  if (!theirs.names(self_)) return false;
   // As its heartbeats would say, if they were heard. Its arbiter may not be this replica's.
   if (testimony.has_lost_record && theirs.primary == testimony.witness &&
       theirs.restoration >= record_.restoration)

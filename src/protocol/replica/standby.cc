@@ -59,7 +59,7 @@ Time Standby::advance() {
   } else if (!session_.swapping()) {
     if (const auto reason = reason_to_claim()) {
       claim(*reason);
-    } else if ((primary_pauses() || (seeks_turn() && link_is_free())) && !replica_.leaving) {
+    } else if ((primary_pauses() || needs_repair() || (seeks_turn() && link_is_free())) && !replica_.leaving) {
       rejoin();
     }
   }
@@ -120,6 +120,11 @@ void Standby::claim(const std::string& reason) {
                   .attempt = record.standby ? record.standby->attempt + 1 : 1,
                   .window_ms = static_cast<uint32_t>(left / 1ms)};
   session_.swap(std::move(next));
+}
+
+// Only a backup can have its primary restore the record, and that primary may have no other.
+bool Standby::needs_repair() const {
+  return replica_.settings.pause_when_alone && session_.trust() == ArbiterSession::Trust::kRolledBack && session_.found() == session_.record();
 }
 
 // It lives, and has had its window.

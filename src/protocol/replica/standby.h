@@ -50,6 +50,7 @@ class Standby : public Role {
   bool would_claim() const;
   std::optional<std::string> reason_to_claim() const;
   void claim(const std::string& reason);
+  bool needs_repair() const;
   bool primary_pauses() const;
   bool gives_way() const;
   bool seeks_turn(Duration within = {}) const;  // as the primary's joiner
