@@ -20,7 +20,7 @@ void DiskRoll::on_partner(const Member& partner, Time now) {
   // If nothing is stored, it is sent no clearance, and says nothing of its disk.
   partners_.saved = {.state = holds_output() ? DiskHealth::kCatchingUp : DiskHealth::kNone};
   partners_.taken_at = now;
-  partner_was_dismissed_ = false;
+  if (dismissed_ == partner.name) dismissed_.clear();
 }
 
 void DiskRoll::on_partner_gone() {
@@ -38,6 +38,7 @@ std::optional<DiskHealth> DiskRoll::Seat::absence() const {
 }
 
 void DiskRoll::update(const Record& record, bool is_settled, uint64_t last_cut, uint64_t noted) {
+  if (record.disk_of(dismissed_) == nullptr) dismissed_.clear();
   for (Seat* seat : {&own_, &partners_})
     seat->is_listed = record.disk_of(seat->member.name) != nullptr;
   for (auto [seat, other] : {std::pair(&own_, &partners_), std::pair(&partners_, &own_)}) {
@@ -79,6 +80,20 @@ bool DiskRoll::lacks_storage() const {
          (own_.saved.state == DiskHealth::kNone || partners_.saved.state == DiskHealth::kNone);
 }
 
+bool DiskRoll::neither_stores() const {
+  return own_.saved.state == DiskHealth::kNone && partners_.saved.state == DiskHealth::kNone;
+}
+
+bool DiskRoll::has_lost_a_disk(const Record& record) const {
+  return std::ranges::any_of(record.disks, [&](const Disk& disk) {
+    return disk.machine != own_.member.name && disk.machine != partner() && disk.machine != dismissed_;
+  });
+}
+
+bool DiskRoll::needs_another_machine(const Record& record) const {
+  return neither_stores() && has_lost_a_disk(record);
+}
+
 // To strike a disk helps only if the other does better.
 bool DiskRoll::stays(const Seat& seat, const Seat& other, Time now) {
   if (!seat.is_listed) return seat.is_ready();
@@ -99,9 +114,7 @@ std::vector<Disk> DiskRoll::wanted(const Record& record, Time now) const {
   }
   std::ranges::sort(disks, {}, &Disk::machine);
   // The last disk goes only if an operator has turned storage off, and never by a failure.
-  const bool is_turned_off = own_.saved.state == DiskHealth::kNone &&
-                             partners_.saved.state == DiskHealth::kNone &&
-                             (!partners_.member.name.empty() || partner_was_dismissed_);
+  const bool is_turned_off = neither_stores() && !has_lost_a_disk(record) && (!partner().empty() || !dismissed_.empty());
   const bool awaits_joiner = partners_.is_sound() && !stays(partners_, own_, now) &&
                              now < partners_.taken_at + kJoinersDiskComesWithin;
   return (disks.empty() && !is_turned_off) || awaits_joiner ? record.disks : disks;

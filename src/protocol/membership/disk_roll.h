@@ -59,7 +59,7 @@ class DiskRoll {
   void on_partner(const Member& partner, Time now);
   void on_partners(const Saved& saved) { partners_.saved = saved; }
   // An operator is taking the partner's machine out of service.
-  void on_partner_leaving() { partner_was_dismissed_ |= partners_.is_listed; }
+  void on_partner_leaving() { if (partners_.is_listed) dismissed_ = partners_.member.name; }
   void on_partner_gone();
   const std::string& partner() const { return partners_.member.name; }  // or nothing
   const store::Position& partners_position() const { return partners_.saved.position; }
@@ -89,6 +89,8 @@ class DiskRoll {
   std::optional<DiskHealth> partners_absence() const { return partners_.absence(); }
   // One of the two has no storage, so it would answer nobody after the other's loss.
   bool lacks_storage() const;
+  // Neither of the two has storage, and the last disk went by a failure. Nothing leaves.
+  bool needs_another_machine(const Record& record) const;
 
  private:
   struct Seat {
@@ -107,13 +109,15 @@ class DiskRoll {
     uint64_t cleared_without = 0;  // the last batch that was
   };
 
+  bool neither_stores() const;
+  bool has_lost_a_disk(const Record& record) const;
   static bool stays(const Seat& seat, const Seat& other, Time now);
 
   Seat own_;
   Seat partners_;
   Clearance clearance_;
   bool are_all_present_ = false;
-  bool partner_was_dismissed_ = false;  // until the next comes
+  std::string dismissed_;  // a machine, until it is back or its disk has been struck
 };
 
 }  // namespace abreast::replica

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_bug.h"
-
 namespace abreast::replica {
 namespace {
 
@@ -153,7 +151,20 @@ TEST_F(DiskRollTest, ButNotWhenASpareWithoutStorageReplacesTheMachineThatHadIt) 
   list("c");
   pair();
   set(0, kNone, 0, kNone);
-  support::known_bug(811, [&] { EXPECT_EQ(wanted(), "c"); });
+  EXPECT_EQ(wanted(), "c");
+  EXPECT_EQ(roll_.cleared_batch(), 0);
+  EXPECT_TRUE(roll_.needs_another_machine(record_));
+}
+
+TEST_F(DiskRollTest, UnlessAnOperatorHadTakenThatMachineOut) {
+  list("c");
+  roll_.on_partner({"c"}, now_);
+  set(0, kNone, 20, kPrompt);
+  roll_.on_partner_leaving();
+  roll_.on_partner_gone();
+  pair();
+  set(0, kNone, 0, kNone);
+  EXPECT_EQ(wanted(), "");
 }
 
 }  // namespace

@@ -43,7 +43,7 @@ void Primary::keep_disks() {
     session_.hasten_notice(deploy_.is_under_way() ? UINT64_MAX : replica_.outflow.gate().covered());
   if (!may_replace_for_disk()) return;
   replica_.replaced_for_disk_at = replica_.clocks.now;
-  is_replacing_backup_ = disks_.partners_absence().has_value();
+  is_replacing_backup_ = !disks_.own_absence();
   if (is_replacing_backup_) return;
   replica_.environment.log("This machine's disk doesn't count, so it makes way for the spare.");
   replica_.switchover.ask(replica_.clocks.now);
@@ -93,9 +93,10 @@ void Primary::change_disks() {
 
 // The spare's disk may be no better, so this is not tried often.
 bool Primary::may_replace_for_disk() const {
-  return disks_obstacle() == Obstacle::kDiskStruck &&
+  const bool one_is_struck = disks_obstacle() == Obstacle::kDiskStruck &&
          !(disks_.own_absence() && disks_.partners_absence()) &&
-         session_.record().disks.size() == 1 && is_in_step() &&
+         session_.record().disks.size() == 1;
+  return (one_is_struck || disks_.needs_another_machine(session_.record())) && is_in_step() &&
          peer_->last_ack().spare == Warmth::kWarm && !replica_.switchover.under_way() &&
          replica_.clocks.now > replica_.replaced_for_disk_at + tuning::kReplaceForDiskEvery;
 }
@@ -291,6 +292,7 @@ void Primary::describe_disks(Status& status) const {
                 : !replica_.settings.stores && !session_.record().backup
                     ? "No answer can leave, since this machine has no storage, and the disk that "
                       "counts is gone. Start another machine."
+ : disks_.needs_another_machine(session_.record()) ? "No answer can leave, since neither replica has storage, and the disk that counts is gone. Start its machine, or another that has storage. If that stays a spare, stop the backup."
                 : session_.record().disks.size() == 1 &&
                         session_.silent_for() >= tuning::kNotServingOnceDisksTake
                     ? "No answer can leave, since only one disk counts, and etcd is not confirming "
