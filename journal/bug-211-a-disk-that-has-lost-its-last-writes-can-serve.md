@@ -40,11 +40,22 @@ We had thought that this needs a further key. It doesn't: a notice's text now be
 
 **Cost.** While one disk counts, each answer takes a write to etcd longer, and etcd gets up to one write for each checkpoint, where it got ten a second. A pair with one disk struck no longer answers while etcd is away, or has lost the record.
 
-**Tests.** The three after the expected failure in [test_late_disks.py](../tests/system/test_late_disks.py), `AWriteThatLandsLateLeavesTheSideValueOfALaterOne`, that script, and `sim_catches_sole_disk_unnoted`.
+**Tests.** Three in [test_late_disks.py](../tests/system/test_late_disks.py), `AWriteThatLandsLateLeavesTheSideValueOfALaterOne`, that script, and `sim_catches_sole_disk_unnoted`.
+
+## Two disks, in an outage of etcd
+
+A pair answers on while etcd is away. If one disk was then wiped, a copy of the other from any moment of that outage served.
+
+Each checkpoint now says whether its machine had been out of touch with etcd for 1.25 s. Unless etcd has since heard of it, such a checkpoint serves only beside the other disk. We had turned that down since it misses copies from before the outage, but etcd's notice shows those.
+To ask the spare would not do. Its store has no commits, so it has no position after a power cut.
+
+**Cost.** A power cut in an outage of etcd that also takes one disk needs `--revive`.
+
+**Test.** `test_at_least_if_the_copy_shows_that_etcd_was_away`.
 
 ## What is left
 
-Assume that etcd has kept what it confirmed (else see [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md)). Two disks were listed, and both failed: one lost only what came after its machine's last write to etcd, and the other lost the answer too, or can't be served.
+Assume that etcd has kept what it confirmed (else see [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md)). Two disks were listed, and both failed: one went back to within 1.25 s after its machine's last write to etcd, and the other lost the answer too, or can't be served.
 
 That can't be closed while a healthy pair answers without etcd, as rule 9 demands. Take the run in which the power failed at the moment of the copy, and the other disk was wiped.
 The listed disks and etcd are the same as in the faulty run, and P7 demands that the service returns by itself. One test in test_late_disks.py is expected to fail for this.

@@ -68,6 +68,25 @@ class LateDisks(PowerCutTest):
         with self.known_bug(211):
             self.assert_never_serves(lab)
 
+    def test_at_least_if_the_copy_shows_that_etcd_was_away(self):
+        lab, count = self.start_counter()
+        wait_steady(lab)
+        lab.fault("cut arbiter")
+        lab.wait_for("the outage", lambda now: now["machines"]["a"]["arbiter_silent_ms"] > 2000)
+        self.assertEqual(count(), 1)
+        with hung_disk(lab, "a"):
+            put_back = self.copy_disk(lab, "a")
+        self.assertEqual(count(), 2)
+        for words in ("kill all", "wipe b", "heal"):
+            lab.fault(words)
+        put_back()
+        lab.fault("restart")
+        status = lab.wait_for("a verdict", lambda now: now["serving"] or "etcd was away" in lab.log("a"), 20)
+        self.assertFalse(status["serving"])
+        lab.fault("kill b")
+        lab.command("abreast", "a", "restore-record", "--revive", "--yes")
+        lab.wait_for("the service", lambda now: now["serving"], SERVES_WITHIN_S)
+
     def assert_answers_wait_for_etcd(self, lab, sole):
         """Or that disk could lose them, and nothing would show it."""
         lab.wait_for("the strike", lambda now: now["serving"] and now["storage"]["disks_that_count"] == [sole])

@@ -313,6 +313,9 @@ std::optional<std::string> Recovery::reason_to_wait_for_bystanders() const {
         "a member of etcd that is silent may know that it went on. Bring back or replace that "
         "member";
   }
+  if (!silent && service().is_unwitnessed && record_.value().disks.size() > 1 && !latest_.value().arbiter_has_heard_of(stored_state())) {
+    silent = "etcd was away as this one was last written, so nothing shows that it is whole. Bring back that disk";
+  }
   if (!silent || is_revival() || has_waited_enough()) return std::nullopt;
   for (const auto& [name, address] : others()) {
     const auto found = witnesses_.find(name);
