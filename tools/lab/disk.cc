@@ -41,7 +41,8 @@ constexpr double kForeverS = 1e9;
 constexpr off_t kPoweredByte = 0;
 constexpr off_t kAliveByte = 1;
 // Each is a number in the control file, and 0 if it is off.
-enum class Setting { kFlushDelayUs, kWritesFailFrom };
+// The last is a list of offsets, which ends with 0.
+enum class Setting { kFlushDelayUs, kWritesFailFrom, kUnreadable };
 constexpr off_t kSettingBytes = 20;
 
 int lock(int file, off_t byte, short kind) {
@@ -78,6 +79,9 @@ class Disk {
   off_t size() const { return size_; }
 
   int read(off_t offset, Buffer& into) const {
+    for (off_t index = 0; const off_t bad = setting(Setting::kUnreadable, index); ++index) {
+      if (offset <= bad && bad < offset + std::ssize(into)) return EIO;
+    }
     const ssize_t count = pread(source_.get(), into.data(), into.size(), offset);
     if (count < 0) return errno;
     std::fill(into.begin() + count, into.end(), 0);
@@ -131,9 +135,9 @@ class Disk {
     Buffer bytes;  // none for a hole
   };
 
-  off_t setting(Setting which) const {
+  off_t setting(Setting which, off_t index = 0) const {
     std::array<char, kSettingBytes + 1> text{};
-    const off_t place = static_cast<off_t>(which) * kSettingBytes;
+    const off_t place = (static_cast<off_t>(which) + index) * kSettingBytes;
     if (has_power_ == 0 || pread(control_.get(), text.data(), kSettingBytes, place) <= 0) return 0;
     return std::strtoll(text.data(), nullptr, 10);
   }

@@ -20,7 +20,7 @@ PROGRAM = "abreast-disk"
 BLOCK_BYTES, DISK_BYTES = 4096, 128 << 30
 SLOW_SYNC_MS = 300
 POWERED_BYTE, ALIVE_BYTE = 0, 1
-FLUSH_DELAY_US, WRITES_FAIL_FROM = range(2)
+FLUSH_DELAY_US, WRITES_FAIL_FROM, UNREADABLE = range(3)
 SETTING_BYTES = 20
 JOURNAL_ENDS_BY = 33 << 20
 FLOCK = struct.Struct("hhqqi4x")
@@ -70,6 +70,12 @@ def delay_syncs(state: State, machines: Iterable[str], further_ms: float = 0) ->
 def fail_writes(layout: Layout, machines: Iterable[str], failing: bool = True) -> None:
     """The journal is spared. So a sync fails, but ext4 stays writable, and takes the pages for clean."""
     _set(layout, machines, WRITES_FAIL_FROM, JOURNAL_ENDS_BY if failing else 0)
+
+
+def fail_reads(layout: Layout, machine: str, blocks: Iterable[int]) -> None:
+    """From now on just those blocks can't be read."""
+    for index, block in enumerate([*blocks, 0]):
+        _set(layout, [machine], UNREADABLE + index, block * BLOCK_BYTES)
 
 
 def _set(layout: Layout, machines: Iterable[str], setting: int, value: int) -> None:
