@@ -235,17 +235,22 @@ void ArbiterSession::judge_own_lineage(const Record& found, const ArbiterReply& 
         found.epoch >= record_.epoch && found.primary != record_.primary && found != next_;
     return distrust(forked ? Trust::kForeign : Trust::kRolledBack);
   }
+  // A copy that was put out before its first write would otherwise stand by with its old state.
+  if (found.names(self_) && (found == record_ || !is_alone()) && !accounts_for(reply)) {
+    has_copy_ = true;
+    return distrust(Trust::kForeign);
+  }
   if (found != record_) {
     adopt(found, reply.version);
     accounts_for(reply);
     return;
   }
-  if (asked.knew_of_rival || !accounts_for(reply)) return distrust(Trust::kForeign);
+  if (asked.knew_of_rival) return distrust(Trust::kForeign);
   shown_record_at_ = clocks_.now;
   if (is_joining() && !writes_are_held_) vouch(reply, asked);
 }
 
-// For an answer that shows record().
+// For an answer that shows record(), or in a pair a later one.
 bool ArbiterSession::accounts_for(const ArbiterReply& reply) {
   tally_ = std::max(tally_, reply.tally.value_or(0));
   const std::optional<int64_t> count = is_alone() ? reply.version : reply.tally;
@@ -285,7 +290,7 @@ void ArbiterSession::adopt(const Record& record, int64_t version) {
   trust_ = Trust::kSound;
   next_.reset();
   wanted_since_.reset();
-  forked_ = saw_other_branch_ = partner_awaits_ = false;
+  forked_ = has_copy_ = saw_other_branch_ = partner_awaits_ = false;
   if (rival_ && !is_rival(*rival_)) rival_.reset();
   inquiry_.reset();
   unanswered_.clear();  // they were about the old record
@@ -363,7 +368,7 @@ bool ArbiterSession::on_testimony(const Testimony& testimony) {
   // The partner has put it out, with all that it had released, and the arbiter has the partner's
   // record. So the arbiter has lost nothing that matters.
   const bool is_put_out = is_same_restoration(theirs, record_) && theirs.is_later_than(record_) && theirs.primary != self_ && theirs.backup != self_;
-  if (trust_ != Trust::kSound && is_put_out && !testimony.has_lost_record && theirs == found()) {
+  if (trust_ != Trust::kSound && is_put_out && !has_copy_ && !testimony.has_lost_record && theirs == found()) {
     tally_ = 0;
     adopt(theirs, seen_version_);
   }

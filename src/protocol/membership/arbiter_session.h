@@ -205,6 +205,7 @@ class ArbiterSession {
   int64_t seen_version_ = 0;
   bool forked_ = false;            // it has been kForeign, whatever it is now
   bool saw_other_branch_ = false;  // a record of this lineage that can't follow from record_
+  bool has_copy_ = false;          // see WriteCount
   std::optional<Record> rival_;
   uint64_t greatest_restoration_ = 0;  // that anybody is known to have had
   bool writes_are_held_ = false;

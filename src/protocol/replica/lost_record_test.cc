@@ -611,6 +611,18 @@ TEST_F(LostRecordTest, NeitherReplicaOfAPairGoesOnAloneIfCopiesOfBothHaveWritten
   EXPECT_EQ(pair.arbiter.record().epoch, 1U);
 }
 
+TEST_F(LostRecordTest, ACopyThatIsPutOutBeforeItsFirstWriteDoesNotStandBy) {
+  pair.run(1s);
+  pair.kill('A');
+  pair.arbiter.tallies["B"] += 20;
+  Record parted = pair.arbiter.record();
+  ++parted.epoch;
+  parted.standby = StandbyPlace{.member = std::exchange(parted.backup, std::nullopt).value()};
+  pair.arbiter.write(parted);
+  pair.run(5s);
+  EXPECT_EQ(pair.arbiter.record(), parted);
+}
+
 TEST_F(LostRecordTest, LonePrimaryServesOnIfItsOwnWritesWereUnanswered) {
   leave_behind(b());
   for (Time end = pair.now() + 3s; pair.now() < end; pair.run(1ms)) {
