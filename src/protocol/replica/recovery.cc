@@ -439,6 +439,8 @@ bool Recovery::on_reply(const ArbiterReply& reply) {
     return true;
   if (reply.text == encode_record(claimed())) {
     win(reply.version);
+  } else if (!reply.text || reply.version < version_) {
+    fail("etcd no longer has the record that this machine was claiming, so all must be asked anew.");
   } else {
     fail("Another machine has gone on with the service.");
   }
