@@ -210,7 +210,9 @@ class Director {
     const auto has_lost_disk = [&](const auto& host) {
       return world_.oracle->record().disk_of(host->name()) != nullptr && !host->disk().is_intact();
     };
-    if (world_.scenario.weather != Weather::kOverlapping || std::ranges::none_of(world_.hosts, has_lost_disk) || std::ranges::none_of(world_.hosts, waits))
+    if (world_.scenario.weather != Weather::kOverlapping ||
+        std::ranges::none_of(world_.hosts, has_lost_disk) ||
+        std::ranges::none_of(world_.hosts, waits))
       return false;
     world_.history->judge(world_.oracle->last_ledger());
     world_.count("runs in which only a disk was left that the arbiter had not heard from");

@@ -160,9 +160,7 @@ TEST(Scripted, AFounderThatNeverHeardOfItsClaimMayStartAgain) {
 
 TEST(Scripted, ALoneDeployOnAFailingDiskEnds) { expect_to_pass("deploy_on_failing_disk"); }
 
-TEST(Scripted, APrimaryGoesOnAfterItsJoinerHasLostItsDisk) {
-  expect_to_pass("joiners_disk_wiped");
-}
+TEST(Scripted, APrimaryGoesOnAfterItsJoinerHasLostItsDisk) { expect_to_pass("joiners_disk_wiped"); }
 
 TEST(Scripted, APairOutlastsTheLossOfItsRecordWhileADiskIsStruck) {
   const std::string failure = failure_of("record_lost_as_disk_is_struck", kOutputIsHeld);

@@ -186,9 +186,10 @@ void Etcd::turn_from(ProgressSource source) {
       source == ProgressSource::kStatus ? ProgressSource::kMetrics : ProgressSource::kStatus;
 }
 
-// `done` is told whether the member answered, if only to refuse. If it won't tell in one way it is asked in the
-// other, and the way that has worked is tried first from then on.
-void Etcd::ask_progress(const std::string& url, const std::function<void(bool)>& done, bool may_retry) {
+// `done` is told whether the member answered, if only to refuse. If it won't tell in one way it is
+// asked in the other, and the way that has worked is tried first from then on.
+void Etcd::ask_progress(const std::string& url, const std::function<void(bool)>& done,
+                        bool may_retry) {
   const ProgressSource source = progress_source_;
   const GatewayCall call = encode_progress_call(source);
   // It runs beside another request, and so may have to connect first.
@@ -239,7 +240,8 @@ void Etcd::follow_log(const Call& call, Reply reply) {
   // A refusal too can show that a swap has been made.
   if (request.most_tally && reply.value == request.new_value) {
     if (call.check && !call.check->is_over) {
-      call.check->then = [this, reply, id = call.id, request, member = call.member, check = std::weak_ptr(call.check)] {
+      call.check->then = [this, reply, id = call.id, request, member = call.member,
+                          check = std::weak_ptr(call.check)] {
         follow_log({.id = id, .request = request, .member = member, .check = check.lock()}, reply);
       };
       return;
@@ -247,7 +249,8 @@ void Etcd::follow_log(const Call& call, Reply reply) {
     if (call.check && !call.check->was_answered) {
       call.member->failed_at = Clock::now();
       turn_from(progress_source_);
-      finished_.emplace_back(call.id, Reply{.error = "it does not say how far its log has come", .members = voters().size()});
+      finished_.emplace_back(call.id, Reply{.error = "it does not say how far its log has come",
+                                            .members = voters().size()});
       return;
     }
     if (log_.has_begun_again() && log_.was_last_written(request.expected_value)) {

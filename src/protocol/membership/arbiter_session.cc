@@ -194,6 +194,10 @@ bool ArbiterSession::is_cut_off(Duration interval) const {
   return clocks_.now > answered_at_ + interval + kElectionTakes;
 }
 
+bool ArbiterSession::is_long_silent(Duration interval) const {
+  return silent_for() > interval + kElectionTakes;
+}
+
 bool ArbiterSession::is_unreliable(Duration interval) const {
   return is_out_of_touch(interval) || clocks_.now < unreliable_until_;
 }
@@ -367,8 +371,10 @@ bool ArbiterSession::on_testimony(const Testimony& testimony) {
   if (partner() == nullptr || testimony.witness != *partner()) return false;
   // The partner has put it out, with all that it had released, and the arbiter has the partner's
   // record. So the arbiter has lost nothing that matters.
-  const bool is_put_out = is_same_restoration(theirs, record_) && theirs.is_later_than(record_) && theirs.primary != self_ && theirs.backup != self_;
-  if (trust_ != Trust::kSound && is_put_out && !has_copy_ && !testimony.has_lost_record && theirs == found()) {
+  const bool is_put_out = is_same_restoration(theirs, record_) && theirs.is_later_than(record_) &&
+                          theirs.primary != self_ && theirs.backup != self_;
+  if (trust_ != Trust::kSound && is_put_out && !has_copy_ && !testimony.has_lost_record &&
+      theirs == found()) {
     tally_ = 0;
     adopt(theirs, seen_version_);
   }

@@ -82,7 +82,8 @@ void Canvass::advance() {
   while (!rounds_.empty() && rounds_.front().asked_at + kForgetAfter < now) rounds_.pop_front();
   const bool is_held_back = session_->is_held_back();
   const bool arbiter_is_back = !std::exchange(was_held_back_, is_held_back) && is_held_back;
-  const bool is_due = rounds_.empty() || now >= rounds_.back().asked_at + kAskEvery || (must_inspect() && !rounds_.back().inspects);
+  const bool is_due = rounds_.empty() || now >= rounds_.back().asked_at + kAskEvery ||
+                      (must_inspect() && !rounds_.back().inspects);
   if (has_reason_to_ask() && (is_due || arbiter_is_back)) ask_everybody();
   const bool was_out_of_touch = now > in_touch_at_ + kArbiterMayForgetWithin;
   const bool holds = (was_out_of_touch || doubted_since_) && !has_found_nobody();
@@ -99,17 +100,20 @@ bool Canvass::has_reason_to_ask() const {
 }
 
 bool Canvass::has_found_nobody() const {
-  return has_asked_everybody() && members_vouch() && hears_most_members() && (!must_inspect() || has_inspected());
+  return has_asked_everybody() && members_vouch() && hears_most_members() &&
+         (!must_inspect() || has_inspected());
 }
 
 bool Canvass::must_inspect() const {
-  return session_->partner() != nullptr && session_->trust() == ArbiterSession::Trust::kSound && term_differed_at_ > in_touch_at_;
+  return session_->partner() != nullptr && session_->trust() == ArbiterSession::Trust::kSound &&
+         term_differed_at_ > in_touch_at_;
 }
 
 bool Canvass::has_inspected() const {
   return std::ranges::any_of(rounds_, [&](const Round& round) {
     if (!round.inspects || round.asked_at <= in_touch_at_) return false;
-    return round.awaited_inspections.empty() || 2 * round.never_restarted.size() >= members_ || clocks_.now > round.asked_at + kSilentAfter;
+    return round.awaited_inspections.empty() || 2 * round.never_restarted.size() >= members_ ||
+           clocks_.now > round.asked_at + kSilentAfter;
   });
 }
 
@@ -142,7 +146,8 @@ void Canvass::inspect_members() {
   inspections_.resize(addresses_);
   const auto due = std::ranges::min_element(inspections_, {}, &Inspection::due_at);
   const Record& record = session_->record();
-  const bool is_alone = !record.backup && record.primary.name == settings_.name && record.disks.size() < 2;
+  const bool is_alone =
+      !record.backup && record.primary.name == settings_.name && record.disks.size() < 2;
   // It may have a partner, and be cut off, before there is time to ask.
   if ((is_alone && due->id != 0) || clocks_.now < std::max(due->due_at, may_inspect_at_)) return;
   ask_member(ArbiterRequest::Kind::kInspect, due - inspections_.begin());
@@ -218,7 +223,8 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
     const auto since = lives_.note(reply.member_id, *reply.life, round->asked_at, clocks_.now);
     if (since.same_process <= in_touch_at_) round->never_restarted.insert(reply.member_id);
     if (since.kept_memory <= in_touch_at_) round->never_forgot.insert(reply.member_id);
-    if (since.was_restarted && since.same_process > in_touch_at_) round->restarted.insert(reply.member_id);
+    if (since.was_restarted && since.same_process > in_touch_at_)
+      round->restarted.insert(reply.member_id);
     if (2 * round->restarted.size() > members_ && most_seen_restarted_at_ <= in_touch_at_) {
       most_seen_restarted_at_ = clocks_.now;
       members_proven_at_ = Time::min();
@@ -308,7 +314,9 @@ Canvass::PartnersMachine Canvass::judge_partners_machine(const Testimony& testim
 }
 
 bool Canvass::members_cannot_have_forgotten() const {
-  const Time sure_at = most_seen_restarted_at_ > in_touch_at_ ? members_proven_at_ : std::max({in_touch_at_, members_vouched_at_, members_proven_at_});
+  const Time sure_at = most_seen_restarted_at_ > in_touch_at_
+                           ? members_proven_at_
+                           : std::max({in_touch_at_, members_vouched_at_, members_proven_at_});
   return clocks_.now < sure_at + kMemberMayForgetWithin;
 }
 

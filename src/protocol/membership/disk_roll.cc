@@ -86,7 +86,8 @@ bool DiskRoll::neither_stores() const {
 
 bool DiskRoll::has_lost_a_disk(const Record& record) const {
   return std::ranges::any_of(record.disks, [&](const Disk& disk) {
-    return disk.machine != own_.member.name && disk.machine != partner() && disk.machine != dismissed_;
+    return disk.machine != own_.member.name && disk.machine != partner() &&
+           disk.machine != dismissed_;
   });
 }
 
@@ -114,7 +115,8 @@ std::vector<Disk> DiskRoll::wanted(const Record& record, Time now) const {
   }
   std::ranges::sort(disks, {}, &Disk::machine);
   // The last disk goes only if an operator has turned storage off, and never by a failure.
-  const bool is_turned_off = neither_stores() && !has_lost_a_disk(record) && (!partner().empty() || !dismissed_.empty());
+  const bool is_turned_off =
+      neither_stores() && !has_lost_a_disk(record) && (!partner().empty() || !dismissed_.empty());
   const bool awaits_joiner = partners_.is_sound() && !stays(partners_, own_, now) &&
                              now < partners_.taken_at + kJoinersDiskComesWithin;
   return (disks.empty() && !is_turned_off) || awaits_joiner ? record.disks : disks;

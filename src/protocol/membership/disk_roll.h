@@ -59,7 +59,9 @@ class DiskRoll {
   void on_partner(const Member& partner, Time now);
   void on_partners(const Saved& saved) { partners_.saved = saved; }
   // An operator is taking the partner's machine out of service.
-  void on_partner_leaving() { if (partners_.is_listed) dismissed_ = partners_.member.name; }
+  void on_partner_leaving() {
+    if (partners_.is_listed) dismissed_ = partners_.member.name;
+  }
   void on_partner_gone();
   const std::string& partner() const { return partners_.member.name; }  // or nothing
   const store::Position& partners_position() const { return partners_.saved.position; }

@@ -37,7 +37,9 @@ class LatestState {
   // Why that state may not be the latest even if the arbiter is not behind. It is a sentence
   // without its subject, which is the disk.
   std::optional<std::string> flaw_of(const StoredState& state) const;
-  bool arbiter_has_heard_of(const StoredState& state) const { return told_.position >= state.checkpoint; }
+  bool arbiter_has_heard_of(const StoredState& state) const {
+    return told_.position >= state.checkpoint;
+  }
 
  private:
   Record record_;

@@ -82,8 +82,9 @@ store::Manifest OwnDisk::make_manifest(const Record& record, const Cut& cut,
   const auto event = history_.empty() ? std::nullopt : std::optional(history_.back());
   const bool witness_changed = std::exchange(was_unwitnessed_, is_unwitnessed_) != is_unwitnessed_;
   if (std::exchange(last_event_, event) != event || witness_changed || manifest.replaces_table) {
-    manifest.description = encode_description(
-        {settings_.name, secret_, environment_.guest_fingerprint(), settings_.mode, history_, false, is_unwitnessed_});
+    manifest.description =
+        encode_description({settings_.name, secret_, environment_.guest_fingerprint(),
+                            settings_.mode, history_, false, is_unwitnessed_});
   }
   for (const lockstep::Offset& each : offsets)
     manifest.rows.push_back({each.tuple.packed(), each.incarnation, each.guest_minus_wire});

@@ -94,8 +94,8 @@ void Primary::change_disks() {
 // The spare's disk may be no better, so this is not tried often.
 bool Primary::may_replace_for_disk() const {
   const bool one_is_struck = disks_obstacle() == Obstacle::kDiskStruck &&
-         !(disks_.own_absence() && disks_.partners_absence()) &&
-         session_.record().disks.size() == 1;
+                             !(disks_.own_absence() && disks_.partners_absence()) &&
+                             session_.record().disks.size() == 1;
   return (one_is_struck || disks_.needs_another_machine(session_.record())) && is_in_step() &&
          peer_->last_ack().spare == Warmth::kWarm && !replica_.switchover.under_way() &&
          replica_.clocks.now > replica_.replaced_for_disk_at + tuning::kReplaceForDiskEvery;
@@ -292,7 +292,10 @@ void Primary::describe_disks(Status& status) const {
                 : !replica_.settings.stores && !session_.record().backup
                     ? "No answer can leave, since this machine has no storage, and the disk that "
                       "counts is gone. Start another machine."
- : disks_.needs_another_machine(session_.record()) ? "No answer can leave, since neither replica has storage, and the disk that counts is gone. Start its machine, or another that has storage. If that stays a spare, stop the backup."
+                : disks_.needs_another_machine(session_.record())
+                    ? "No answer can leave, since neither replica has storage, and the disk that "
+                      "counts is gone. Start its machine, or another that has storage. If that "
+                      "stays a spare, stop the backup."
                 : session_.record().disks.size() == 1 &&
                         session_.silent_for() >= tuning::kNotServingOnceDisksTake
                     ? "No answer can leave, since only one disk counts, and etcd is not confirming "

@@ -313,15 +313,19 @@ std::optional<std::string> Recovery::reason_to_wait_for_bystanders() const {
         "a member of etcd that is silent may know that it went on. Bring back or replace that "
         "member";
   }
-  if (!silent && service().is_unwitnessed && record_.value().disks.size() > 1 && !latest_.value().arbiter_has_heard_of(stored_state())) {
-    silent = "etcd was away as this one was last written, so nothing shows that it is whole. Bring back that disk";
+  if (!silent && service().is_unwitnessed && record_.value().disks.size() > 1 &&
+      !latest_.value().arbiter_has_heard_of(stored_state())) {
+    silent =
+        "etcd was away as this one was last written, so nothing shows that it is whole. Bring back "
+        "that disk";
   }
   if (!silent || is_revival() || has_waited_enough()) return std::nullopt;
   for (const auto& [name, address] : others()) {
     const auto found = witnesses_.find(name);
     // If its disk didn't count, a record that it has really kept is as good as a spare's.
     const bool remembers = found != witnesses_.end() && !found->second.testimony.is_hearsay;
-    if (remembers && record_.value().disk_of(name) == nullptr && members_.has_heard_enough(clocks_.now))
+    if (remembers && record_.value().disk_of(name) == nullptr &&
+        members_.has_heard_enough(clocks_.now))
       continue;
     if (found != witnesses_.end() &&
         (found->second.testimony.stored || found->second.testimony.makes_way))
@@ -440,7 +444,8 @@ bool Recovery::on_reply(const ArbiterReply& reply) {
   if (reply.text == encode_record(claimed())) {
     win(reply.version);
   } else if (!reply.text || reply.version < version_) {
-    fail("etcd no longer has the record that this machine was claiming, so all must be asked anew.");
+    fail(
+        "etcd no longer has the record that this machine was claiming, so all must be asked anew.");
   } else {
     fail("Another machine has gone on with the service.");
   }

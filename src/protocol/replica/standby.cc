@@ -59,7 +59,8 @@ Time Standby::advance() {
   } else if (!session_.swapping()) {
     if (const auto reason = reason_to_claim()) {
       claim(*reason);
-    } else if ((primary_pauses() || needs_repair() || (seeks_turn() && link_is_free())) && !replica_.leaving) {
+    } else if ((primary_pauses() || needs_repair() || (seeks_turn() && link_is_free())) &&
+               !replica_.leaving) {
       rejoin();
     }
   }
@@ -124,7 +125,9 @@ void Standby::claim(const std::string& reason) {
 
 // Only a backup can have its primary restore the record, and that primary may have no other.
 bool Standby::needs_repair() const {
-  return replica_.settings.pause_when_alone && session_.trust() == ArbiterSession::Trust::kRolledBack && session_.found() == session_.record();
+  return replica_.settings.pause_when_alone &&
+         session_.trust() == ArbiterSession::Trust::kRolledBack &&
+         session_.found() == session_.record();
 }
 
 // It lives, and has had its window.
