@@ -63,3 +63,29 @@ These ran on `0fb2fe35`, on three cores. To imitate the host, a real-time proces
 | Twenty switchovers | No failure in 4 runs. |
 | `Hogs`, clients that never read | It passed its one run. |
 | `Hogs`, a SYN flood | It failed its one run, with a stall of 3.1 s before any fault. The median wait was 0.26 s, so the flood had overloaded what was left of the cores. Nothing was wrong or reset, and the pair stayed whole. That is a way in which this test can fail beside `FiftyPairs`, which pinning now prevents. |
+
+## The run on `e0f0fb5e`
+
+It failed `sim_overload`, with seed 263838296704086, which is [bug 178](bug-178-a-thin-link-stalls-three-machines.md). A trial beforehand had stopped at the first such seed, and so had hidden this one: give it `--most-failures`.
+The run was ended after its unit tests. Its system tests, but for `FiftyPairs`, were then run apart on 16 cores, and all 812 passed.
+
+## With the default storage
+
+`./run test --stored` gives the default storage to tests that otherwise have none. Its tests ran on `e0f0fb5e`, nine at a time on 16 cores, without those of `VerifiedWarmSpare`. 106 passed, and three failed.
+
+| test | what is known |
+|---|---|
+| `VerifiedWarmSpare`, in an earlier run | [Bug 890](bug-890-a-standing-backlog-kept-the-spare-cold.md), which is fixed. |
+| Two of `Shortages` | **Open.** The lone primary can't start the image's thread, so it can't save, and output waits. |
+| `SlowEtcd`, answers that come a little late | **Open, and not traced.** A stall of 3.3 s. A lone replica's answers now also wait for etcd, for bug 211, and an earlier run without that passed. |
+
+## Seeds that were not traced
+
+These failed on commits between `e0f0fb5e` and `03b91dd9`. A seed means another run on other code.
+
+| seeds | complaint |
+|---|---|
+| 5426598948645, and 5426598948520 with `--overload` | P3 |
+| 2990297780507 with deploys, 2990297780519 with storms, 2990297782955, and 191689586703100 with `--overload` | P3, after repeated takeovers because the primary could not pair with the spare |
+| 106705021132222 and 106705021136143, with crashing requests | The clients never finished. |
+| 40587315522876, with crashing requests | A replica stayed out of touch for good. It may be bug 377, which has been fixed since. |
