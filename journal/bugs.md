@@ -407,3 +407,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 954 | [A redial waits at a full table](bug-954-a-redial-waits-at-a-full-table.md) | **open**, wholly or in part |
 | 955 | [A wait for another program's lock passed for a hang](bug-955-a-wait-for-a-lock-passed-for-a-hang.md) | fixed |
 | 956 | [A long rehearsal blames the signal](bug-956-a-long-rehearsal-blames-the-signal.md) | **open**, wholly or in part |
+| 910 | [A restart resets no waiting client](bug-910-a-restart-resets-no-waiting-client.md) | **open**, wholly or in part |
