@@ -89,3 +89,27 @@ These failed on commits between `e0f0fb5e` and `03b91dd9`. A seed means another 
 | 2990297780507 with deploys, 2990297780519 with storms, 2990297782955, and 191689586703100 with `--overload` | P3, after repeated takeovers because the primary could not pair with the spare |
 | 106705021132222 and 106705021136143, with crashing requests | The clients never finished. |
 | 40587315522876, with crashing requests | A replica stayed out of touch for good. It may be bug 377, which has been fixed since. |
+
+## The run on `960792c`
+
+Three planted bugs were no longer caught, and none of those checks is mended yet. The `FAIL` line said only "It printed nothing", since CTest breaks such a verdict over two lines, which `CTEST_LINE` doesn't match.
+
+| planted bug | what is known |
+|---|---|
+| `sick_standby_never_summoned` | Its script now shows it in 2 of 1,800 seeds (1212 and 1453), and the gate runs 300. It needs a better aim. |
+| `spare_not_asked`, `notices_not_awaited` | By reading, bug 83's new look at restarted members stops the old state first. Their aims need members that are reverted with their memory. |
+
+The lint, fuzzers, seeds, models and unit tests passed, with the sanitizers too. The run was ended after 34 system tests, and the other 806 ran apart, 18 at a time.
+One failed, and is not traced: in `test_a_new_machine_is_sent_the_old_runtime_and_a_half_done_upgrade_can_be_undone`, a machine exited during `lab up`.
+
+An earlier try, with 28 tests at a time beside three builds, was ended after seven failures. Four were stalls of 3 to 9 s. In `VerifiedWarmSpare` a standby joined, but not as warm.
+Both `Hogs` tests failed too: the flood left 564 MiB where under 545 are allowed, and the hogs could send 768 more bytes where none are.
+
+A reviewer read the changed tests, and these objections are open:
+
+- The new excuse in the oracle's `before_discarding_state` matches bug 221, and probably hides it.
+- `test_a_primary_that_once_missed_a_file_is_a_twin_after_a_switchover` no longer reaches its subject. It needs a file larger than `memory_mib`.
+- No real Go guest is tried with a sealed vDSO.
+- `only_unwitnessed_disk_is_left`, and the exemption of every RST in `replays.cc`, are too wide.
+- The gate of rule 25 now catches three planted bugs before the oracle can. One should disable that gate too.
+- docs/promises.md still says that a healthy pair needs no arbiter, without the new exceptions.
