@@ -23,4 +23,6 @@ A real server that took 0.3 s to die showed a fourth. In periodic mode it is tak
 
 **Measured** on three crowded cores, with 18,000 connections, 20,000 requests a second offered, and a server that takes 0.3 s to die. One culprit was reset after 3.4 s and 2 crashes, and three together after 9.4 s and 4 crashes. Nobody else was reset. Those are single runs.
 
-**What is left.** A request that a checkpoint catches half done before the first crash still leaves a state that crashes by itself: that is bug 82. A message that a closing link loses costs one more crash. No test has that race: the simulator's lanes keep their delays, so some runs lost the message each time, and in these runs it now ends the control lane first.
+**What is left.** A request that a checkpoint catches half done before the first crash still leaves a state that crashes by itself: that is bug 82. A message that a closing link loses costs one more crash. The simulator at first ended the control lane before the others, which hid [bug 940](bug-940-a-crash-went-round-the-machines.md).
+
+**Two complaints were the simulator's own mistakes.** Five seeds of 18,000 said that a machine "threw away the only state there was", and all five were traced. It had loaded its disk and claimed the service, and etcd was rolled back before it heard that it had won. It dropped that guest, which had never served, and its disk was whole. The check now allows just that. One more took a trial's RST for its client's own, and so for input that had overtaken a replay.

@@ -131,7 +131,7 @@ So these do not yet all hold three times in a row on such a host. The failures, 
 - **2.3 s with lost IP.** The sick primary blamed the link and put its backup out after 1 s, which is [bug 9](bug-09-a-primary-whose-ip-was-filtered-stayed.md). The standby claimed 0.3 s later, and had the spare and both disks in the record after 0.35 s more.
 - **The two timeouts** were in the script's first upload, of 48 MiB within 8 s, before any fault.
 - **The script that failed** says that data was lost, but the counter went on from 1,679 to 1,680. A client had reached its limit of 8 s. The pair pauses by design until the script restarts a machine, and served again 3.3 s after the kill.
-  Why that client waited for so much longer was not traced. The other trials' longest waits were 3.3 to 7.7 s.
+  Later runs showed why. A primary that pauses has no lease, and so doesn't announce the address. Clients go on repeating to the dead machine, and are answered only at their first repeat after the pause, some 16 or 32 timers after the kill. `ss` showed timers of 212 and 345 ms, and the waits were 7.1 and 5.7 s. From 250 ms on, the later of those repeats is past the script's limit. The other trials' longest waits were 3.3 to 7.7 s.
 
 ## What is left
 

@@ -64,6 +64,18 @@ Each trial ran once, on a host with a load of 12 to 25. No answer was lost or wr
 After the fix of bug 305, which cost crowded pairs needless takeovers, the plain trial and that with a tenth different ran again, with the same seed. Every promise held in their 90 cuts: the service returned within 2.3 s, and was protected within 2.7.
 The host's load was then 70 to 80, so that doesn't prove that the fix is what helped. The compacting trial was not repeated.
 
+## The complaint of P5, and failed syncs
+
+`power-cores --seed 976847` at `af10064e`, on four cores that it mostly shared with two other labs: every promise held in 45 cuts. The first run's records are gone, so its complaint of P5 can't be traced.
+By inference it was no second speaker. The judge also complains of P5 when the address moves more often than the faults explain, and that pair changed primary again and again.
+
+`syncs-checkpoint` and `syncs-log`, seed 353382, at `af10064e`: **in 156 cuts and 90 restarts without a reboot, no answer was lost or wrong.** The load got all of its 8.4 million answers, with no reset. Both trials failed all the same:
+
+- P3 had 293 complaints. All fell in the three minutes in which we ran four labs on four cores, and the logs that we read show the waits for processors.
+- Six dials in each failed in the audit itself, whose ports had come round to those of its lasting connections. It now keeps off those.
+
+The two `-far` trials, which make up the 312, have yet to be run.
+
 ## Sicknesses that end in death
 
 `./run audit deaths --seed 806496` at `93bfc5c`, with storage, on a host with a load of up to 130. In 29 deaths nothing was lost or reset, and the longest stall was 1.96 s. The trial failed all the same:

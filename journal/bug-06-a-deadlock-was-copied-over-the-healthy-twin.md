@@ -27,6 +27,27 @@ And 48 MiB of drift forced an install, to keep the next one short. That now hold
 Any other server drifts without bound, and its next miscompare holds output until all of the drift is put back. In one run with about 1 GiB of drift that took under 0.4 s, and the pair kept its backup.
 Installing where both guests' threads wait alike was rejected: a worker that has missed a wake-up waits just where its twin does after the job.
 
+## Doubt never overwrites
+
+A review of the design found that most guards gave way in the end. Each of these installed the checkpoint:
+
+| the guard gave way | now |
+|---|---|
+| 800 ms after a missing answer, if the backup had not taken over | The hold lasts until the answer or the takeover comes. |
+| After 800 ms, if the primary was working off a backlog | It lasts until the backlog has run out, which input that is pushed back ensures. |
+| After two takeovers in five minutes | Only if this machine's own guest has lately shown the same sign. A race goes either way, and a hang of the primary's doesn't. |
+| When a thread had been held at a cut for 800 ms, or the twin was 200 ms late at that cut | The guest goes on, since its time must pass, but the cut is in doubt. The backup holds it until a heartbeat says that the thread is done, and takes over after 300 ms. |
+| 800 ms after a setback, if the twin doesn't run | No deadline. |
+
+The primary also dropped a backup that held a checkpoint back for long, which lost the twin as surely. That wait no longer counts as the backup's lag while the backup is heard.
+[`Installer::install()`](../src/protocol/replica/installer.h) is the one gate, and checks that the guard has cleared that very cut.
+
+To drop the count altogether was rejected: a server whose threads race would fail over for ever, each time down to one copy.
+
+**Cost.** A healthy pair pauses if its twins race in this way while etcd is away, until etcd is back or the primary writes on that connection. In periodic mode it does so for a file that both machines have lost.
+
+**Tests.** Those named `...HoweverSlowTheArbiterIs` and `...HoweverOftenItHappens`, and `Runaway`, in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc); `sim_hang_without_arbiter` and `sim_catches_doubt_overwrites`.
+
 ## What no rule can close
 
 **Assumptions.**
@@ -58,15 +79,17 @@ The claim says that the bug can't be closed for every server. It doesn't say tha
 |---|---|
 | By a miscompare that has nothing to do with the hang. | Guessing from the threads' waits which guest is well. A thread that waits in only one guest may have hung there, or be a worker that the other has lost. |
 | When the primary's guest asks for a checkpoint, or it alone is in a paused `open`, as for a file that the backup lacks. | Leaving the backup without that file, so that the pair is not protected. |
-| While the guard stands aside for twins that seem to race, or after two takeovers, or after 800 ms. | A failover for each such race, or a pause for as long as the arbiter is away. |
+| While the guard stands aside for twins that have been seen to race. | A failover for each such race. |
 | By a switchover, or `--overwrite`. | A switchover that exchanges the roles without a copy. |
 | By a second fault: the backup fails or is dropped, or the power is cut. Both disks have the primary's state. | For a power cut, each disk storing its own guest, and a recovery that resumes both as twins. |
+
+A switchover without a copy has not been built. It would pass its last cut as one for the disks does, and turn the image's link round with both shadows as they are. The new primary would then first send all of its drift.
 
 In each, the state that is kept is one that a single server with the same fault would have had. No answer is wrong, but the server's memory is out of reach.
 
 ## Cost and tests
 
-**Cost.** All output waits while a checkpoint is held: for up to 300 ms, or 800 if the backup can't take over. An answer that is later than that on the primary alone costs a failover, and so can a race in a server whose threads hand requests to each other, up to four in a row.
+**Cost.** All output waits while a checkpoint is held: for up to 300 ms, or for as long as the backup can't take over. An answer that is later than that on the primary alone costs a failover, and so can a race in a server whose threads hand requests to each other, up to four in a row.
 A rare wait for a mutex that outlasts a cut on the primary alone costs one too. Batches have one more flag, and three messages have new fields.
 
 **Test.** [`test_threads.py`](../tests/system/test_threads.py), from `test_so_does_one_that_deadlocks` on; [`answer_guard_test.cc`](../src/protocol/replica/answer_guard_test.cc); and `Periodic` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).

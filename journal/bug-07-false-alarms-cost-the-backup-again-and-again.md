@@ -34,6 +34,6 @@ The test of the fast profile's false alarms now [allows for the pauses that are 
 **Cost.** When a backup's process is stopped, or dies within 30 s of a pause, clients wait for up to 400 ms and not 100. If only the link fails in those 30 s, the backup may be the one to stay. Heartbeats and acks are 8 bytes longer, and the link has a new version.
 
 **Test.** In [`triage_test.cc`](../src/protocol/replica/triage_test.cc): `FirstPauseOfABackupWhoseMachineStillAnswersIsBorne`, `PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver` and `PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup`. The first is also in [`test_sick_machines.py`](../tests/system/test_sick_machines.py).
-The simulator has `sim_catches_held_up_backup_dropped` and `_starved_copier_blames_link`. The two tests that begin with `BackupKeepsItsPlace` are expected to fail, as are the two system tests of the link port alone. With 70% loss the backup sometimes wins by chance, so the second has a port that is dead.
+The simulator has `sim_catches_held_up_backup_dropped` and `_starved_copier_blames_link`. A first pause of 150 ms [is now borne](a-hiccup-costs-no-copy.md). `BackupKeepsItsPlaceThroughOneLongCopy` is expected to fail, as are the two system tests of the link port alone. With 70% loss the backup sometimes wins by chance, so the second has a port that is dead.
 
 Found by: outside testing.

@@ -49,7 +49,18 @@ The tests of `OnOneEthernet` in [`triage_test.cc`](../src/protocol/replica/triag
 If the backup bounces none of its pings in time, a primary that loses only some of the gateway's sees just what one does whose backup is dead and whose gateway limits pings. To doubt that one too was tried above, and cost sound primaries their place.
 `EvenIfNoneOfItsPingsIsBounced` is expected to fail. In those tries clients mostly waited up to 4 s for such loss to be found, and once 22 s: see [bug 66](bug-66-a-lossy-backup-went-on-sending.md).
 A lossy backup also puts a sound primary out if the gateway drops one of that primary's quick pings, as said above. `LossyBackupIsDroppedThoughTheGatewayLimitsPings` is expected to fail.
-And with a primary that stood still for 60 ms as it was cut off, 1 takeover of 12 still took 750 ms. That try was not traced. One way is that the lease ends while the pings are being bounced: `OrIfItsLeaseEndsWhileItIsBouncingThem` is expected to fail.
+And with a primary that stood still for 60 ms as it was cut off, 1 takeover of 12 still took 750 ms. That try was not traced. One way is that the lease ends while the pings are being bounced. That is fixed: a primary vouches only if it has seen them leave within its lease. `OrIfItsLeaseEndsWhileItIsBouncingThem` shows it.
 
 In the simulator's seed 134262647102271, with the fast profile and clients 20 ms away, a primary dropped its sound backup 19 ms after its own card had failed, and then died with the state. Why it took itself for well was not traced, nor whether that card still passed ARP.
 `APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+
+## Two ways that no verdict can close
+
+A gateway may drop any pings that it likes, and that is no failure. Let the pair have no spare, and let no client send until the link has been silent for as long as is borne.
+
+- In X the primary's card loses some IP: certain packets between the replicas, and certain pings of the gateway.
+- In Y the backup's card loses the same packets between the replicas, and the gateway drops the same pings.
+
+Both replicas and etcd see the same in X and Y, so the same machine stays, and in one of the runs that is the faulty one.
+The tests have nearly that pair: `OrLosesOnlySomeSoThatItsFirstQuickPingPasses` is X, and passes, while `LossyBackupIsDroppedThoughTheGatewayLimitsPings` is Y. Where nothing is bounced, `AlsoIfThePrimaryHappensToLoseItsLastPings` is Y, and passes, while `EvenIfNoneOfItsPingsIsBounced` is X.
+So a rule can only choose the likelier run. The argument doesn't cover clients' own packets, whose losses could tell in time: see [bug 66](bug-66-a-lossy-backup-went-on-sending.md). No reviewer has tried to refute it.

@@ -29,4 +29,7 @@ So beside downloads, a machine that really stutters may keep clients waiting for
 - On such crowded cores. The backup does more than the primary, and so waits longer for a processor, which is a stutter like any other. In one of those two runs the wait had reached the hold limit, and in the other only 3 MiB were held.
 - With 300 or 1,000 downloads the guest's send buffers alone are 75 or 250 MiB, all rewritten each second. The first checkpoint then takes too long, as in [bug 7](bug-07-false-alarms-cost-the-backup-again-and-again.md). One such run stalled clients for 2.6 s, with no fault.
 
+**Later.** Downloads are now known by their rate too, which closes the way in which only 3 MiB were held. The second way no longer showed: 100 to 900 downloads, with storage and without, kept the backup in 9 of 9 runs of 6 s, with the whole lab on four crowded cores.
+What is left is a backup that stands still for a third of the time more than its primary, while output waits for the hold limit. That is a slow machine, for which P3 holds.
+
 **Tests.** `NodeTest.InputWaitsWhileMuchOutputIsOnItsWayToTheBackup` in [node_test.cc](../src/protocol/replica/node_test.cc) holds the bound, and `BacklogThatDownloadsMakeAtTheOutletIsNotPutDownToTheBackupsPauses` in [controller_test.cc](../src/protocol/flow/controller_test.cc) the second fix. `ManyDownloads` in [test_overload.py](../tests/system/test_overload.py) is expected to fail.

@@ -31,3 +31,5 @@ Found by: a tester of this round.
   To accept the last train alone made it yield in 4 of 6 tries, and any recent one in 7 of 9. Clients still waited 2 to 4 s.
 - *A card that is slow only on the way in* never yields, and clients waited 9 s. The trace shows the small answers evenly spaced, by 112 us at 3 Mbit/s, which is just what a limit on packets gives, and that must change no role.
   Padded pings would draw large answers, but the backup's go to the primary too, so nothing would show that the backup hears any faster. Trains between the two replicas could, on one Ethernet. They have not been tried.
+
+**A failed attempt.** A primary whose own queue keeps clients waiting was made to yield without a warm spare too, as it does with one. In 2 of 50 simulated overloads of two machines the backup then took over and could do no better, which costs a copy for nothing. So it was undone, and not tried on a real card.

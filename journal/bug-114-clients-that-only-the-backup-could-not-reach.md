@@ -20,6 +20,9 @@ and the status says `backup_unheard`. The backup says how many it has sent, sinc
 Nothing shows the mirror image either, a primary that hears only some clients: it can't know that the others are sending.
 And each switchover begins the search anew. With one every 0.1 s the simulator's client waited for over 2 s, in one seed of 1,200 (106486904788554 among them), so it excuses such runs, as it does for a mute machine.
 
+The status can't simply give up `protected` for such a client. One that repeats its request and acknowledges nothing looks the same if its own firewall drops the answers, so any client could keep the pair unprotected.
+A design, untried: let `PathProbe` send a TCP keepalive in place of a ping, from each machine in turn. It would carry only numbers that have already been released. But a reply doesn't say which keepalive it is for, and Linux answers one in 500 ms, so a verdict would take several seconds.
+
 Three of some 300,000 other fresh seeds also found the break too late, while only the latest client to miss something was remembered. Now eight are. That was taken for their cause from their traces, and not proved.
 
 **Cost.** A client that has missed something may be pinged from the service's address: once or twice as a rule, and at most about 170 times a second, one client at a time. The link has a new message.

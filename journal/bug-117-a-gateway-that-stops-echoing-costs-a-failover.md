@@ -15,3 +15,13 @@ A wait of over a second was not chosen: it would not outlast a gateway that stop
 The simulator's gateway never stops answering, so it doesn't check this.
 
 Found by: a tester of this round.
+
+## The rest has no fix
+
+Let the gateway be the only sender of IP that the primary can draw an answer from, as on an overlay, and let it forward nothing back. Take two runs that are equal until *t*.
+
+- In X the primary hears no IP from *t* on, and a client sends a request just afterwards.
+- In Y the gateway ignores pings from *t* on, and no client sends.
+
+In both, all ARP passes, and no IP reaches the primary. The client's frames go to the primary alone, so the backup sees no difference either. P3 demands a takeover in X, so there is one in Y.
+That leaves out a backup that hears the clients too. No reviewer has tried to refute this argument.

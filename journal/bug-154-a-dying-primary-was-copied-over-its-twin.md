@@ -70,9 +70,30 @@ A primary with a setback is still kept if its backup is silent for 0.7 s before 
 
 Matching every lookup by its path would also show a file that only the twin has. It was not built, because that shows only that the disks differ, and not which is right. Each file that is delivered to the backup first would cost a failover, and one that was left there by mistake would be served.
 
+**Wrong contents, and a file that the server never had.** Each guest now sums up, from cut to cut, the machine's paths that the server asked for and the files that it got.
+If the paths agree and the files don't, and the primary has closed a connection where its twin answered, that is a setback.
+
+| also considered | why not |
+|---|---|
+| To pause or fail over for any file that differs | Each file that is delivered to one machine first would stop the service, or move it. |
+| The close and the files, without the paths | Twins race between an idle timeout and a request. The one that closes has then opened one file fewer. |
+
+In periodic mode a setback's hold [has no deadline any more](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md#doubt-never-overwrites).
+
 **What no rule here tells.** In each of these the two guests have only given different answers, as sound twins do.
 
-- A file has the wrong contents, or is one that the server has never had, in a folder that keeps its mount or that it has not met on this machine, and the server goes on listening until it exits. If both guests then end, what is on disk is all that is left.
+- A file has the wrong contents, or is one that the server has never had, and the server answers with an error of its own, and goes on listening until it exits. If both guests then end, what is on disk is all that is left.
 - A backup has lost a file that the server hasn't asked for lately, or its guest exits in the very batch in which it fails. The status says `protected` until the next such request.
+
+## Why the rest stays
+
+**A server that answers with an error.** Take two runs, in each of which a file has the contents X on the primary and Y on the backup, and the twins answer accordingly. In one, X is the new tariff and Y is damage that ends the server a minute later. In the other it is the reverse.
+Until that minute is over a rule sees the same in both, unless it understands the server. One answer must leave within 2 s, and by P1 only the state that gave it may serve afterwards. So each rule keeps the dying server in one of the two.
+The same goes for a checkpoint that is kept from before the close: it lacks answers that have left, so only an operator may go back to it, which `abreast save` and `restore` allow.
+
+**A primary with a setback, whose backup is silent.** A backup that has died looks like one that stands still, and a file that an operator has removed everywhere looks like one that is lost. If that primary never went alone, one dead machine would stop a sound service for good, which P3 forbids.
+`Setback.ButADeadBackupIsDroppedWithinASecond` is that run. The loss takes two faults at once.
+
+**A backup that has lost a file which the server hasn't asked for lately.** Not tried. The image has only the hashes of the paths, so it would have to keep the paths, and the backup would have to look for each again and again.
 
 **Tests.** [test_failing_disks.py](../tests/system/test_failing_disks.py); `Setback` in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc); the simulator's ailment "a failed disk", with `sim_catches_dying_primary_copied` and `sim_catches_failing_twin_protects`.

@@ -56,7 +56,36 @@ A scan after the pause was considered. It would spare the guest, but not the cli
 
 **Its cost** is that scan in each pause, which grows with the guest's size and its cores. `tracking_cost` prints it as `cut_us`: 0.47 ms for 1 GiB on one core of a busy machine, where the patrol took 1.7.
 
-**Open.** For a larger guest that scan [was tried, and stalled clients](bug-821-every-cut-stalled-a-sparse-guest.md). It keeps the patrol, and the window of one lap. Only synchronous userfaultfd is left to try.
+For a larger guest that scan [stalled clients](bug-821-every-cut-stalled-a-sparse-guest.md), so such a guest at first kept the patrol, and the window of one lap.
+
+**Third fix.** [`StraySearch`](../src/io/dirty/stray_search.h) reads every table at each cut, whatever the size, and the patrol of the page tables is gone. A program of its own first timed the ways to read 10,000 tables that have one page each:
+
+| | side by side, ms | 8 MiB apart with a guard page each, as stacks are, ms |
+|---|---|---|
+| One call for what is unprotected, which gives every hole | 21 | 33 |
+| Such a call for each table | 39 | 54 |
+| An `lseek` for each hole, besides | 8 | 8 |
+| **One call for what is unprotected and mapped** | 14 | 28 |
+| One call for what is unprotected, once the holes have been protected too | 12 | 28 |
+
+For a dense GiB the first takes 0.27 ms and the fourth 1.1. So the image is cut into slices of 64 tables. Each is read the first way until that has given four tables' worth of holes, and the rest of it the fourth way.
+To protect the holes would gain little, and would cost each new page a second fault. The slices cover all addresses, so no cut has to look for new pages first. Beyond 2,560 tables four threads share them.
+
+No way was found to skip the search while nobody has written. These were judged by reasoning:
+
+| | |
+|---|---|
+| Watch `/proc/PID/mem` with inotify | It misses `process_vm_writev`, `ptrace`, and any other mount of `/proc`. |
+| Compare the machine's count of all faults with that of the faults which make an event | Every `exec` on the machine makes them differ, and they can't be read at one moment. |
+| Synchronous userfaultfd | Such a write would fail, but each first write of the server's would wait for another thread, in guests of every size. |
+
+**Its cost,** as the median of 40 answers of an idle Python server with storage, with the whole lab on three cores of a busy machine, in one run each:
+
+| | with the patrol, ms | now, ms |
+|---|---|---|
+| 10,000 tables with one page each | 20 | 28 |
+| 10,000 sleeping threads | 16 | 49 |
+| the same on two cores | 14 | 77 |
 
 A write that lifts no protection, as one to the image's file or to the runtime's own noted pages, is found only by the comparison. It hides none of the server's writes.
 

@@ -13,4 +13,6 @@ To send that queue over the link needs the very link that is thin. To send it ov
 A fourth was weighed later: a claimant that can't pair either hands the service back, so that the machine which holds the requests goes alone. But a spare that is only slow would then leave the state on the machine that failed first, which trades a stall for a loss.
 Of 14,000 fresh overloads, 8 stalled a client for 2 s. Three seeds show a stall after a claim where one machine's link only delays its messages by up to 150 ms.
 
+**A failed attempt.** The third cure was then built: a spare summoned nobody in a window of 500 ms or less. One thin link's stalls fell from 3 of 40 seeds to none. But `lane_cut_in_deploy` left the state on the one faulty machine with 14 of 30 seeds, where it had with none. So it was undone.
+
 **Test.** `AThinLinkBetweenThreeMachinesStallsNobodyForTwoSeconds` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

@@ -22,17 +22,40 @@ A machine with a wiped or damaged disk says that it has nothing, and the service
 
 **Cost.** A power cut that also breaks a replica's machine needs an operator, and the revival resets the connections. `storage.wait_for_other_disk_ms`, which is now off by default, buys that back at the old risk.
 
-**The limit that is left** is a sole disk. Assume that etcd has kept what it confirmed (else see [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md)). Every listed disk had synced each answer before it left, and the latest listed disk that can serve wins. So an answer is lost only if *no* listed disk can still serve it.
-Then a disk serves only if it has at least the position that its machine last wrote to etcd. That leaves two cases:
+**Tests.** [test_late_disks.py](../tests/system/test_late_disks.py). The simulator's blackout now puts a disk back to any copy that is older than the other disk, where it used to choose only those that etcd exposes, and `sim_catches_late_disk_not_awaited` plants the old wait.
 
-- One disk was listed, and it lost less than that. A lone replica stops within a lease of its last write to etcd. A pair with one disk struck does not. To stop it 3 s after its last write passed 5,000 simulated runs, but has yet to meet the system tests, and is not in.
-- Two were listed, and both failed: one lost less than that, and the other lost the answer too, or can't be served.
+## A sole disk
 
-For a pair, "less than that" is 0.25 s while etcd answers, and otherwise as long as etcd's outage. Neither case can be closed while answers don't wait for etcd.
-Take the run in which the power failed at the moment of the copy, and the other disk, if there is one, was wiped. The listed disks and etcd are the same as in the faulty run, and P7 demands that the service returns by itself.
-A spare's store may differ between those two runs, and is not consulted: it would shorten the second case during an outage of etcd, which takes three faults and a power cut.
+**How it showed.** While only one disk counted, that could lose what came after its machine's last write to etcd, and serve all the same. For a lone replica that was up to a lease, and for a pair with one disk struck all of an outage of etcd.
 
-**A notice can go back.** In the script `copy_reaches_last_touch`, a sole disk had synced batch 90, and etcd had heard of 68. The disk was put back to 57, and served. The record's version rose about a second after the primary had died. So, by inference, a write that had been delayed landed last, with an older notice. The window is then longer by that delay.
-A write would have to be refused once a later one of its machine's has landed, which takes a further key in each transaction. That was not built. The script's test in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+| option | |
+|---|---|
+| Stop such a pair 3 s after its last write | Tried, and it passed 5,000 simulated runs. It leaves 3 s. |
+| **While one disk counts, an answer waits until etcd has that disk's position** | Chosen. It leaves nothing, needs no clock, and costs a pair with two disks nothing. |
 
-**Tests.** [test_late_disks.py](../tests/system/test_late_disks.py), in which the one for the limit is expected to fail. The simulator's blackout now puts a disk back to any copy that is older than the other disk, where it used to choose only those that etcd exposes, and `sim_catches_late_disk_not_awaited` plants the old wait.
+The primary writes as soon as output waits for it, one write at a time. If the disk is its backup's, it posts that one's position, so the link needs no new message.
+
+**A notice could go back.** In the script `copy_reaches_last_touch`, etcd had heard of batch 68, the disk was put back to 57, and it served. A write that had been delayed landed last, with an older notice.
+We had thought that this needs a further key. It doesn't: a notice's text now begins with its writer's incarnation and a rising number, and a nested transaction leaves a notice that sorts later.
+
+**Cost.** While one disk counts, each answer takes a write to etcd longer, and etcd gets up to one write for each checkpoint, where it got ten a second. A pair with one disk struck no longer answers while etcd is away, or has lost the record.
+
+**Tests.** Three in [test_late_disks.py](../tests/system/test_late_disks.py), `AWriteThatLandsLateLeavesTheSideValueOfALaterOne`, that script, and `sim_catches_sole_disk_unnoted`.
+
+## Two disks, in an outage of etcd
+
+A pair answers on while etcd is away. If one disk was then wiped, a copy of the other from any moment of that outage served.
+
+Each checkpoint now says whether its machine had been out of touch with etcd for 1.25 s. Unless etcd has since heard of it, such a checkpoint serves only beside the other disk. We had turned that down since it misses copies from before the outage, but etcd's notice shows those.
+To ask the spare would not do. Its store has no commits, so it has no position after a power cut.
+
+**Cost.** A power cut in an outage of etcd that also takes one disk needs `--revive`.
+
+**Test.** `test_at_least_if_the_copy_shows_that_etcd_was_away`.
+
+## What is left
+
+Assume that etcd has kept what it confirmed (else see [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md)). Two disks were listed, and both failed: one went back to within 1.25 s after its machine's last write to etcd, and the other lost the answer too, or can't be served.
+
+That can't be closed while a healthy pair answers without etcd, as rule 9 demands. Take the run in which the power failed at the moment of the copy, and the other disk was wiped.
+The listed disks and etcd are the same as in the faulty run, and P7 demands that the service returns by itself. One test in test_late_disks.py is expected to fail for this.

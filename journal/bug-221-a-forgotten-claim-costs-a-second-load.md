@@ -6,6 +6,6 @@ Found by: one of the simulator's seeds in `./run test`.
 
 **Cause.** A recovery takes any refusal for another machine's write. The simulator ends the run there, so it doesn't show whether the service then comes back.
 
-Three of 140,000 fresh seeds showed it again, with etcd emptied or put back. To claim again at the lower version would be unsafe: another machine may have served under a record that etcd has forgotten, so the witnesses must be asked anew. Only the second load could be spared.
+Three of 140,000 fresh seeds showed it again, with etcd emptied or put back. To claim again at the lower version would be unsafe: another machine may have served under a record that etcd has forgotten, so the witnesses must be asked anew. Only the second load could be spared, which has not been tried. The log now gives the true reason.
 
 **Test.** `ARecoveryWhoseClaimIsForgottenKeepsItsGuest` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.

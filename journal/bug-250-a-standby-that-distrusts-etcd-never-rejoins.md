@@ -9,4 +9,7 @@ With three machines the service goes on, but that replica never becomes its spar
 
 **Not chosen.** The standby could believe any record that names it. But that record may be a snapshot's, and the standby would then claim the service with an old state.
 
-**Test.** `AStandbyThatDistrustsTheRecordRejoinsWithoutARestart` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Fix.** There were two cases. If it was put out after it had seen the loss, it believes the later record once its partner, in the same life, says that it holds that record and has seen no loss, and etcd shows the same. That partner has all that the two released, so the record can't be a snapshot's or another branch's.
+If it already stood by, it dials its primary although it distrusts etcd. As a backup it then has the record restored in the usual way. To trust etcd again instead would take back a promise that it may have given the primary, on which `restore-record` relies.
+
+**Test.** `AStandbyThatDistrustsTheRecordRejoinsWithoutARestart` in [scripted_test.cc](../tests/sim/scripted_test.cc).

@@ -12,8 +12,10 @@ That left the bug for a spare that boots later. No record says whether a spare s
 
 A spare now renews its notice every 20 s, with the version of the record that it has read. One that did so within a minute of the record's last write is treated as [a silent member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) is: it is awaited if another machine's disk counted, and now shows nothing.
 
-**What is left.** At first it was awaited beside any machine that showed no disk that counts, which made [bug 812](bug-812-a-silent-spare-and-a-struck-disk-kept-the-service-down.md). Without that, one way is open. etcd's snapshot is taken while b's disk is struck. That disk recovers, b serves alone and is wiped, and etcd is rolled back while the spare is off. The other disk then serves its old state. That is now part of [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md).
+**A way that was reopened.** At first it was awaited beside any machine that showed no disk that counts, which made [bug 812](bug-812-a-silent-spare-and-a-struck-disk-kept-the-service-down.md). Without that, one way was open. etcd's snapshot is taken while b's disk is struck. That disk recovers, b serves alone and is wiped, and etcd is rolled back while the spare is off. The other disk then served its old state.
+The cause: b's kept record was taken for proof that b had not gone on, though b had only just read it from that same etcd. A machine now says when its record is such hearsay, and its file says so too, or a second restart would hide it. It stops being hearsay once the machine sees a replica write the record.
+The same mistake let a wiped machine end the wait of a living replica, which was part of way 3 of [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md). That now takes `--revive`.
 
 **Cost.** A power cut that takes both a replica's disk and the spare's machine needs an operator.
 
-**Test.** `test_and_for_a_late_spare_that_alone_knows_of_the_strike` in [test_late_disks.py](../tests/system/test_late_disks.py).
+**Test.** `test_and_for_a_late_spare_that_alone_knows_of_the_strike` and the next in [test_late_disks.py](../tests/system/test_late_disks.py), and `AMachineThatWasWipedVouchesForNothingHoweverOftenItRestarts`.

@@ -13,6 +13,9 @@ In a pair both write, so the version can't tell. Each replica there keeps a tall
 
 A copy serves until its first write is refused: within 0.1 s if it is alone, and `arbiter.touch_ms` in a pair. It can't know sooner without asking etcd before every answer.
 
+A lone primary with storage now does that, [for bug 211](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md#a-sole-disk), so its copy gives no new answer. Without storage that has not been tried.
+For a pair whose machines are reverted together it can't be done: until one of them hears from etcd, each is told just what it was the first time, when rule 9 made it answer. One replica's copy is [bug 860](bug-860-a-reverted-replica-stood-by.md).
+
 To watch the time of day would not narrow that: a reverted machine's clock is reverted too, until something sets it. Linux 6.8 announces a new VM generation ID, which might. That was not built, since no hypervisor was at hand to try it.
 
 **Cost.** Each write of a pair's puts a second, empty key, and one such key for each machine stays in etcd. etcd's user needs a permission for the prefix, not for the record's key alone.

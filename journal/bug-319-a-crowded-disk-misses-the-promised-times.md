@@ -21,3 +21,15 @@ The room is three images because the old base stays until the new one is whole. 
 That needs another format, and has not been built. It would also help [the main load's p99](a-store-overwrites-its-files.md#the-suspects-timed-apart).
 
 **Test.** `ABusyStoreRestsBetweenCompactions` in [store_test.cc](../src/protocol/store/store_test.cc) is expected to fail. It shows that cause, and not the times.
+
+## Why the busiest clients wait longest
+
+[While the guest takes turns](a-turn-answers-all-that-waited.md), each ACK takes a second or more, and some clients have waited for 30 s. Two single runs, on a crowded host, read the clients' sockets with `ss`.
+
+With 500 MiB/s of churn and storage, an ACK took over 3 s. In its first 7 s the busiest connection was held back by its own congestion window, of 10 to 21 small segments, with 100 KB unsent.
+With no churn, and clients 1.2 s away, that window had grown to 100 segments within 8 s. But ours then stayed at 64 KiB or less for the next 16, while the busiest client had 850 KB unsent. The median wait was 3.7 s, and the longest 40, at which clients gave up.
+
+**Cause.** [Our window](../src/guest/tcp/receive_window.h) grows beyond 64 KiB only for a client that sends over 61 KB a second. Once an ACK takes over 1.07 s, that window itself keeps a client from doing so.
+So a busier connection falls ever further behind, while the others are served.
+
+**A design, untried.** Let one pause drain at most half of an unscaled window from that bucket, and empty it only after about 4 s. A client that fills each window would then gain in each round.

@@ -6,4 +6,6 @@ Found by: the simulator, in 1 of about 60,000 fresh seeds.
 
 **Cause,** by the trace and by reading. A replica that has seen a rollback believes no record that is written after it, not even the one that it had asked for.
 
-**Test.** `AnOldPrimaryRejoinsAfterARollbackInItsSwitchover` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Fix.** That of [bug 250](bug-250-a-standby-that-distrusts-etcd-never-rejoins.md): once the new primary has put it out, it believes that record on its partner's word, and rejoins.
+
+**Test.** `AnOldPrimaryRejoinsAfterARollbackInItsSwitchover` in [scripted_test.cc](../tests/sim/scripted_test.cc).

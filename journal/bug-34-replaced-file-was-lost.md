@@ -39,8 +39,11 @@ The wait for a copy also had healthy primaries replaced, in lockstep. The twin l
 If the call was a worker's, it had left a client waiting. If another thread wanted a mutex that the caller held, it was held at a cut, where the call can't end, and so was "stuck". Each batch's report now says whether a call has paused in readying a disk's file, and
 neither sign counts meanwhile. At first any long call did that, and a tester had a real hang copied beside a thread that only read. Threads that compute, and deadlocks, still do. The copy also asked the disk for the next hole at every 64 KiB, which on tmpfs searches all the rest of the file. It now asks once. And it keeps to the pace of the checkpoints in lockstep too, since all of it must cross the link.
 
+A file with no room among the spare copies still cost a sound backup whenever etcd was there to let it leave, against rule 22. It is now copied into the server's free memory in either case, and the backup leaves only if that has no room.
+The price is that `open` waits for the larger copy too.
+
 **Open.** The wait for a whole copy stops a server with one thread for as long as the link takes to carry the file. Until then only the primary has the bytes, so a server that was given the file sooner would either have
-no backup or get `EIO` after a failover. `Paired.TheServerDoesNotWaitLongForOneThatTheBackupLacks` is expected to fail.
+no backup or get `EIO` after a failover. To say `ENOENT` until the copy is whole would be a wrong answer. `Paired.TheServerDoesNotWaitLongForOneThatTheBackupLacks` is expected to fail.
 
 **The cost.** In a pair, the first `open` in a second of each disk's file of over 256 KiB waits for a round trip of the link, and for a whole copy if the backup lacks it. A smaller file is copied at once if over 31 are open, or the image is short of room.
 In one run each, when every `open` still asked, nginx served 4,004 short ranges of 7 MiB files in 10 s in lockstep, against 6,443 at 2eee30f, and 2,171 against 1,994 in periodic mode. Two new messages, and a new version of the link.

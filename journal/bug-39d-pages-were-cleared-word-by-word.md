@@ -12,6 +12,14 @@ What the server unmaps is now protected until it is used again. A server may hav
 4,096 gaps are protected at a time, apart from the server's own limit on protected ranges. A touch in a further one still goes unnoticed, and what it
 stores is cleared before that is mapped again.
 
+**Open,** for the further gaps.
+
+| option | |
+|---|---|
+| Give the gaps all the room that the server's ranges leave, 28,672 in all | Built, and [taken back](bug-950-many-gaps-stalled-clients.md). Each gap splits the window's mapping twice, so even that falls short of the 65,000 that a bare server may have. |
+| Fail the `munmap`, as Linux does at its limit | Not built. `free` ignores that, so a sound server would leak, for the sake of one that touches what it has freed. |
+| Guard markers in the page tables (`MADV_GUARD_INSTALL`) | Not built. They have no limit, but shared memory takes them only from Linux 6.15. The image would also need a list of them without a bound. |
+
 At first each other core lifted the whole of a changed range and protected it again, which made `memory_checks` ten times as slow on several cores. Each now
 changes only what differs.
 

@@ -24,7 +24,7 @@ It costs a pair without a third machine 1.5 s more of its pause. A spare that ke
 
 **That fix at first made the gap wider.** Fresh seeds found standbys that ended up to 0.6 s after their primary's death. One had been cut off from etcd during the new wait, and went by its last look. Nothing had ever bounded the age of that sign of life. Now it must be under 150 ms and three round trips to etcd.
 
-**The rest has no fix.** Let there be no storage, and no machine that can join. Let a replica B that is asked to stop have to end, if its partner A stays sound.
+**The rest has no fix.** It is also all that is left of bug 252. Let there be no storage, and no machine that can join. Let a replica B that is asked to stop have to end, if its partner A stays sound.
 
 1. Take a run in which A stays sound, so that B ends at some time *t*. All that B has heard by then, directly or through etcd, A had sent by some *s* before *t*.
 2. Take the same run, but let A die between *s* and *t*. B sees the same, and so ends at *t*, with the only state.

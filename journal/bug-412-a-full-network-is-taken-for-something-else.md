@@ -15,3 +15,5 @@ The reverse has shown once, in `full_network_misnamed/stopped_backup`: a backup 
 **Test.** `AFullNetworkIsTakenForNothingElse` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
 
 A later seed of the gate showed one more wrong reason, as the queues drained: "the primary's network was losing frames". Its script is `lost_frames.script`. It gives that reason with 1 seed of 300, and with none on `bcbca326`. Four give the detour's on both.
+
+One overload of three machines, with a load of 1.5 and queues of 0.3 s, called a new backup silent with 2 of 80 seeds. Before [a hiccup was borne](a-hiccup-costs-no-copy.md), and other changes, it did with none. Whether that is chance was not found.

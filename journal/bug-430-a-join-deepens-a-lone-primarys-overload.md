@@ -19,6 +19,14 @@ The lab did not show the collapse, with that mended. These are single runs, on a
 
 Only the first join ended within its run. In the last two the guest was busy for about half of the time even while it was not held. It probably stood still for its saves.
 
-**Open.** The last row's rule was not taken. A service that stays overloaded might then never get its second copy, and one run can't show what that costs.
+The last row's rule was not taken. A service that stays overloaded might then never get its second copy.
 
-**Test.** `ButAJoinerLeavesAGuestWithALongBacklogMostOfItsTime` in [controller_test.cc](../src/protocol/flow/controller_test.cc) is expected to fail. It holds only the brake's part.
+**Fix, for a backlog that can drain.** A guest that works off a takeover's backlog writes as fast as it can. That alone may outrun the joiner, and the brake then left it a fifth of its time, so the backlog grew at any load over a fifth.
+Now input that has waited for over 600 ms before the first hold gets up to 10 s to drain. A backlog that the holds themselves make doesn't end them: the guest would write again what the joiner had gained, and the join might never end.
+
+**Cost.** Such a primary may be alone for 10 s longer.
+
+**Open: an overload that lasts.** After those 10 s the guest is slowed as before. While a guest changes its memory faster than the joiner takes it, no schedule gives both all the answers and a second copy, and the copy comes first.
+The run on separate machines has not been repeated, so it is not known how much of its collapse is left.
+
+**Test.** `ButAJoinerLeavesAGuestWithALongBacklogMostOfItsTime` and the two of `JoinerIsOutrun` in [controller_test.cc](../src/protocol/flow/controller_test.cc). They hold only the brake's part.

@@ -7,6 +7,6 @@ Found by: one fresh seed with overlapping faults. The script fails with 1 of 200
 **Cause,** by the trace and by reading. The guest had by then read 33 bytes and moved its window's edge, but their ACK had yet to leave. `Connection::segment` offers all that lies between the released ACK and that edge.
 A SYN-ACK's window is exact, while any later one is rounded down to the window's scale.
 
-**Open.** A repeated SYN-ACK could offer only what the first did. That was not built.
+**Fix.** A SYN-ACK's window is rounded down in the same way.
 
-**Test.** `NorDoesTheSegmentAfterARepeatedSynAck` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Test.** `NorDoesTheSegmentAfterARepeatedSynAck` in [scripted_test.cc](../tests/sim/scripted_test.cc).

@@ -15,6 +15,6 @@ Found by: outside testing.
 | Install the last checkpoint at the takeover | The shadow may be in the middle of the next, and without storage the twin is ahead of it. |
 
 **What is left.** While the digests differ the drift still has no bound, and beyond 160 MiB the obstacle `twin_has_drifted` says so. That goes for a runtime of an earlier release too.
-The digest has seven bits beside the parity of the threads' number, so about one hang in 127 passes it.
+The digest at first had [only seven bits](bug-925-a-narrow-digest-lets-a-hang-be-copied.md).
 
 **Test.** `test_drift_is_undone_while_the_threads_of_both_twins_wait_alike` in [test_threads.py](../tests/system/test_threads.py). The two before it show that a hang is still not copied.

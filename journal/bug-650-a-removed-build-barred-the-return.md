@@ -1,5 +1,7 @@
 # Bug 650: a removed build barred the return
 
+The note described here has since been [replaced by a placeholder](bug-911-a-program-that-could-not-load-ended-every-machine.md).
+
 **Found by** outside testing.
 
 **How it showed.** After a power cut every `abreast` exited, since `guest.command` named a build that was gone.

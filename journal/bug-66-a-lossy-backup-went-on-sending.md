@@ -18,3 +18,6 @@ Now two missed probes draw [trains of them](bug-107-a-primary-with-a-slow-card-n
 
 **Open: loss that spares ARP.** A tester had a clients' port lose 30% of IP alone. Clients waited 7 s behind the primary's, and 2.7 to 4.2 s behind the backup's. Lost pings count [only when the pair must part](bug-09-a-primary-whose-ip-was-filtered-stayed.md).
 More was not tried. Both replicas' answers come in by the primary's port, so loss on that way in looks just like a gateway that limits pings. `AndOneThatLosesMuchOfItThoughTheLinkIsSound` is expected to fail.
+
+**A design, untried.** To compare the two replicas' shares of lost pings would pass that test, but is not sound by itself. Both ping every 100 ms, so a gateway that answers 15 a second can give one replica all its answers and the other half, which is the test's very picture.
+And with 30% lost each way the shares are 51% and 30%, which take over 200 pings from each to tell apart with one error in a million. So a verdict needs pings in random order, and a second witness that no policer of pings can fake: that many clients are having to be sent their answers again.

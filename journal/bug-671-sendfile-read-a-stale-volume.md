@@ -20,6 +20,8 @@ Its calls wait out any outage. Had they timed out as others do, an idle program 
 **Cost.** While such a file is open, an idle service with storage keeps taking checkpoints.
 
 **Open.** Such a read can still be behind by 50 ms, and a round trip for each cached file. It stays behind through an outage, if the writer keeps both size and time, as the server's stores through a mapping do until `msync`, or if the file was empty and nothing has looked at it since.
-No exact fix is possible outside the kernel. Patches for Linux that make `splice` obey direct I/O exist, but the test machine's kernel lacks them.
+No exact fix is possible on FUSE, by this argument. Such a read asks the mount nothing, so only the mount can make it fresh, and only before it begins. If the mount is stopped or cut off, the write must then wait for that mount, which is promised never to happen, or return while the pages are still there.
+Nor can the read be refused: one at the stale end of a file sends no request at all. Linux does ask for each `splice` if the reader has opened the file with `O_DIRECT`, but a file system can't set that flag.
+Patches for Linux that make `splice` obey direct I/O exist, but the test machine's kernel lacks them.
 
 **Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), `test_every_read_sees_every_kind_of_write` passes, and `test_sendfile_sees_a_write_at_once` is expected to fail.

@@ -15,5 +15,17 @@ A tester then showed the same stalls with syncs of 135 to 150 ms, where one luck
 
 **Test.** `SlowEtcd.test_a_takeover_uses_answers_that_come_a_little_late` in [test_arbiter.py](../tests/system/test_arbiter.py), and `ArbiterSessionTest.NorDoesALuckyAnswerAmongLateOnes`.
 
-**Open.** A late rerun of the first case, with syncs of 115 ms, still found the pair `protected` in 8 of 28 tries. Three of those takeovers kept a client waiting until it gave up, after 20 s, one of them at `73d70db`. The others took 0.8 to 1.7 s.
-So 600 ms without a late answer can be luck too. What the takeover then waits for was not traced, and no further fix was tried. `test_a_lucky_second_among_late_answers_is_no_protection` shows the false status, and is expected to fail.
+## The stalls of 20 s
+
+A rerun of the first case, with syncs of 115 ms, still found the pair `protected` in 8 of 28 tries. Three of those takeovers kept a client waiting until it gave up, after 20 s, one of them at `73d70db`. The others took 0.8 to 1.7 s.
+
+**Cause.** There were two. The 600 ms without a late answer can be luck too.
+And the fix above had made the stall worse. After an outage of everything, a backup defers to its primary for a moment, since that has what clients sent meanwhile. The backup knew an outage by being out of touch with etcd.
+Late answers now kept it out of touch, though each write succeeded. So it deferred to a dead primary for as long as etcd stayed slow.
+
+**Fix.** One question had served two purposes, and now each has its own. A backup defers only if etcd has not answered at all, not even late.
+And once a request is late that was sent after another late answer had come, the pair is not `protected` until 5 s have passed without one. One hiccup, which delays all that are on their way, costs no more than before.
+
+**Cost.** After such a spell `protected` comes back about 4 s later, and a switchover waits for it.
+
+**Test.** `test_a_backup_whose_answers_have_long_been_late_still_takes_over` and `test_a_lucky_second_among_late_answers_is_no_protection` beside the first, and `ArbiterSessionTest.LatenessThatRecursIsRememberedButIsNoOutage`.

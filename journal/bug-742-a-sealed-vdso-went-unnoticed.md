@@ -6,7 +6,14 @@ Found by: outside testing, by reading.
 
 **Cause.** The runtime can neither change nor unmap a sealed vDSO, and can't know whether a library will use it.
 
-**Fix.** `abreast doctor` and the status name it. The difference itself remains.
-To take the vDSO out of the guest's auxiliary vector would end it, but could not be tried: the test machine's kernel doesn't seal the vDSO.
+**First fix.** `abreast doctor` and the status named it, and the difference itself remained.
 
-**Test.** `Launch.RefusesGoWhereTheVdsoIsSealed` in [launch_test.cc](../tests/guest/launch_test.cc) seals its own.
+| option | |
+|---|---|
+| The host takes the vDSO out of the auxiliary vector at the `exec`. | It needs `ptrace`, makes each of Go's many looks at the clock a trap, and changes the addresses of a state that an older runtime has stored. |
+| **The runtime makes a copy, and has the auxiliary vector and the loader's list lead there.** | Chosen. The copy is given the same jumps as an unsealed vDSO, and is in the image. |
+
+**Fix.** That, in [image.cc](../src/guest/core/image.cc). The warning is gone, and a server in Go is no longer refused on such a kernel. `/proc/self/maps` still names the original, as it describes the real process in all else.
+No kernel that seals the vDSO by itself was at hand.
+
+**Test.** `ALibraryGetsTheServicesClocksWhereTheVdsoIsSealed` in [libraries_test.cc](../tests/guest/libraries_test.cc). A plugin seals the guest's vDSO by `mseal` before the runtime starts.

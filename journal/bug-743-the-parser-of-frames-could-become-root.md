@@ -4,9 +4,19 @@ Found by: outside testing, by reading.
 
 **How it would show.** A flaw in that parser would give a stranger `CAP_SYS_ADMIN`, which the unit has [for Debian's kernel](bug-169-debians-kernel-refused-the-fault-log.md).
 
-**Open, and not tried.** A helper could open the fault log, and the replica give that capability up. But the replica also needs `CAP_SYS_PTRACE`, with which it could take the helper over, and `CAP_SETUID`. So that would withhold nothing.
-A real fix moves the starting of guests and the opening of their page maps into the helper too.
+`CAP_SYS_PTRACE` and `CAP_SETUID` lead to root as well, so to give up only the first would withhold nothing.
 
-Where `kernel.perf_event_paranoid` is 2 or less, an operator can take `CAP_SYS_ADMIN` out of the unit at no cost.
+| option | |
+|---|---|
+| A helper starts the guests, follows their loaders, opens their logs and page maps, and reads their memory. | The replica would need none of the three. But the helper would take programs, paths and descriptors from the replica, and would have to distrust them all. |
+| Only the thread that parses frames gives them up. | Threads share their memory. |
+| **A helper opens the fault log, and the kernel narrows the other two.** | Chosen. The helper is told only a process's number and one bit. |
 
-**Test.** `test_the_unit_that_parses_frames_has_no_capability_that_leads_to_root` in [test_security_hardening.py](../tests/system/test_security_hardening.py) is expected to fail.
+**Fix.** [`confine_replica`](../src/daemon/loop/confinement.h) forks that helper, and gives up `CAP_SYS_ADMIN` and `CAP_PERFMON`. A seccomp filter lets the replica become only the guest's user and group.
+It then enters a domain of Landlock's that forbids no file, since a process in any domain can trace none outside it, and so not the helper either.
+
+A replica that runs as root is left as it is. A confined one can still read any file, signal any process and change the network. A fleet's agent, which reads no frames, keeps the unit's capabilities for its replicas.
+
+**Cost.** One more process, which sleeps. If somebody kills it, later guests are tracked by scanning until the replica is restarted.
+
+**Tests.** [confinement_test.cc](../src/daemon/loop/confinement_test.cc), and `Unit` in [test_package.py](../tests/system/test_package.py), which runs a pair with the unit's capabilities. They replace a test that read the unit's text. systemd itself was not at hand.

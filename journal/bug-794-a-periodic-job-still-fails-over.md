@@ -6,9 +6,17 @@ Found by: a review of the fix of [bug 603](bug-603-a-periodic-job-passes-for-a-h
 
 **Cause.** The twins' digests then never agree, so the twin is never brought into step. A digest that forgave more would [copy more hangs](bug-793-a-hang-at-a-descriptor-is-copied.md).
 
-**Open.** One fix was built. A primary that had been held at a cut for 0.1 s went on for twice the length of its twin's last long job, if no output differed. Its cuts were marked meanwhile, and the backup took over sooner than install one.
-In one run of 60 s there was then no failover, and the longest wait was 0.24 s. It is not merged, since it changes when any hang is found, and has not been through the tests of other servers. It also lets a real hang reach the disks for that long.
+**Fix.** What cost the failover was the hold at a cut, and a cut for the disks overwrites nothing. So once the twin has finished a long job, the primary may compute alone for twice the length of the twin's longest, and is not held.
+Its cuts are [in doubt](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md#doubt-never-overwrites) meanwhile: the disks take them, and the twin doesn't.
 
-A job that begins at fixed times is not affected.
+| also considered | why not |
+|---|---|
+| To hold the guest for 0.1 s first, as an earlier attempt did | It shows nothing, and all output waits. |
+| Never to guard a cut for the disks | A thread that spins on the primary alone would stay on both disks for good. |
 
-**Test.** `Drift.OfAJobsTimerCostsNoFailover` in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc) is expected to fail.
+**Cost.** In a server with such jobs, a real hang can be on the disks for that long, so a power cut just then keeps it.
+
+**What is left.** An answer may differ while only the primary is at its job. If the job then lasts for another 300 ms, the backup takes over. The twin stands at the cut, so nothing tells that job from a hang, as in [bug 225](one-large-write-cost-a-copy.md#a-long-request-in-periodic-mode-6).
+Each install brings the twins into step, so that takes a server whose answers differ only rarely.
+
+**Tests.** `Drift.OfAJobsTimerCostsNoFailover` and `EarlyJob` in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc).

@@ -22,4 +22,10 @@ So while that promise stands, nothing outlasts the last running replica. Without
 
 What is promised is that the pair never hides the loss: it does not start again from an empty or an older state by itself. A service that must outlast both machines has to send what it confirms to a durable store, over [a connection that it dials](dialling-out.md).
 
-**Tests.** [test_power_cuts.py](../tests/system/test_power_cuts.py).
+**Each way, today.**
+
+| way | shown by |
+|---|---|
+| With storage, both machines lose power, or a lone one does | Nothing is lost: `test_nothing_is_lost_and_no_disk_shows_a_card` and `test_nor_what_a_lone_replica_answered` in [test_power_cuts.py](../tests/system/test_power_cuts.py). |
+| A lone replica's disk is lost too | The first proof above. |
+| Without storage, as in a fleet | Two runs that confirmed different writes leave the same disks and the same record, so once both memories are gone nothing can answer rightly for both. A fix must write before each answer, which is storage. The test in [test_faults_silence.py](../tests/system/test_faults_silence.py) is expected to fail. |

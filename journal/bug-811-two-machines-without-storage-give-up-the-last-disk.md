@@ -6,6 +6,8 @@ Found by: a review of the fix of [bug 624](bug-624-a-takeover-struck-the-only-di
 
 **Cause.** A pair in which neither replica has storage passes for an operator's wish to turn it off.
 
-**Open.** If that pair only waited, it would wait for ever: the machine with the disk comes back as a spare, and the pair has no place for it. If the spare didn't join, storage could not be turned off with `when_alone = "pause"`. The primary must wait and also exchange its backup for that machine, which was not built.
+**Fix.** Such a pair strikes the last disk only if its machine is one of the two, or was asked to stop. Otherwise output waits. If the pair only waited, it would wait for ever, since that machine comes back as a spare. So the primary exchanges its backup for the spare once that is warm, as it does for a disk that was struck.
 
-**Test.** `ButNotWhenASpareWithoutStorageReplacesTheMachineThatHadIt` in [disk_roll_test.cc](../src/protocol/membership/disk_roll_test.cc) is expected to fail.
+**Cost.** Answers wait until a machine with storage is back. Without a warm spare, an operator must then stop the backup, as the status says.
+
+**Tests.** `ButNotWhenASpareWithoutStorageReplacesTheMachineThatHadIt` in [disk_roll_test.cc](../src/protocol/membership/disk_roll_test.cc), and `test_nor_does_a_spare_without_storage_give_that_disk_up` in [test_power_cuts.py](../tests/system/test_power_cuts.py).

@@ -57,16 +57,31 @@ The same holds with a deadlock in place of the abort, and with a bare ACK in pla
 
 So for some servers the failure can't be avoided. The claims don't say that of each server: see the table below.
 
+**Claim 3: no design undoes every deadlock of some threads.** Let a request wait on a condition, and let claim 2's timer signal it only if the result is even. For an hour the two servers differ in nothing that Abreast can see, and by 4 the healthy one's client is acknowledged and not reset. So is the other's, and claim 1 applies. One thread that waits for a mutex which it holds is no different, since programs do unlock those from another thread.
+
+**Claim 4: whatever outlasts every crashing request is storage, if only in memory.** Any request may be fatal to each copy that runs it. So while one runs, some copy must not have run it, and by 2 that copy must account for all output so far. A lone replica has to answer too, so that copy can't be the partner's. A server need not be deterministic, so each answer must wait until that copy has its checkpoint, or a log that is known to repeat. That wait is just what `storage = "none"` turns off.
+
+**Claim 5: a conviction takes two crashes.** Take a server that one request always crashes, and one that a rare race crashed once, in the same place and during the same request. Until that request is run again they look the same, and the second's client may not be reset.
+
+**Claim 6: a bar can't spare all who share the culprit's address.** Behind one proxy, the culprit's next connection and a neighbour's differ only in their bytes, which by 1 mean nothing. The same bytes may be harmless in another state, and a culprit's may differ each time. So a rule that admits the neighbour admits the culprit, who then stops all clients as often as it likes.
+
 **What is kept then.** With storage, nothing that clients were told is destroyed. The disks' state is replaced only by a later one of the same run, and a hung server stays in memory. Only [`abreast restart`](a-restart-is-a-recovery-with-a-new-guest.md), or `guest.restart`, which is off by default, gives up the memory. It keeps the files.
 A single server on Linux has no more than those files after the same bug. `storage = "none"` is the operator's choice to keep nothing beyond the two processes.
 
-## What is not proved, and not built
+## Each way
 
-| case | what could be done | what happens today |
+The tests are in [test_crashes.py](../tests/system/test_crashes.py), unless another file is named.
+
+| way | today | shown by |
 |---|---|---|
-| A request deadlocks some threads, while another has a timer or waits for clients, a file's lock or a signal | If they form a circle of mutexes, treat that as a crash too. | That is built, for circles of two threads or more. Otherwise the state is kept, and those threads hang until a restart. |
-| A crash follows its request by less than the bound of 4, but after the next checkpoint | Hold all output for that long. Every answer would pay for it, and a slightly later crash would still get through. | The state is kept, and tried less and less often. |
-| Only ACKs have left since the fatal request | Keep older checkpoints, and let an operator go back to one, with a reset of those connections. Assumption 2 forbids that only unasked. | The same. A backup from `abreast save` is the only older state. |
-| Without storage, in lockstep, a request crashes both twins before its ACK leaves | Keep a third copy in memory, and make output wait for its checkpoints. That is storage with `storage.folder` in memory, at storage's cost in latency. | **The state is lost,** with the volumes' files. |
+| A request closes a circle of mutexes | Undone. | `test_so_is_a_circle_of_mutexes_though_other_threads_have_timers` |
+| A request makes the server end itself at one of Abreast's limits | Undone. | `test_a_request_that_ends_the_server_at_one_of_its_limits_is_undone` |
+| A leak brings it to such a limit | Each request then crashes it. The state is kept. | [Bug 791](bug-791-a-state-that-every-request-crashes-is-kept.md) |
+| Any other deadlock of some threads | The state is kept, and those threads hang until a restart. | Claim 3. `test_and_a_wait_that_nothing_will_end_though_another_thread_has_a_timer` is expected to fail. |
+| A crash after the next checkpoint | The state is kept, and tried less and less often. To hold all output longer would only move the line. | Claims 1 and 2. The last test is expected to fail. |
+| Older checkpoints could be kept | None is. | By claim 1 none could serve unasked. A command to go back to one would be a new feature, beside `abreast save`. |
+| No storage, as in a fleet or an older configuration | **The state is lost,** with the volumes' files. | Claim 4. Its test in [test_faults_silence.py](../tests/system/test_faults_silence.py) is expected to fail. A pair can [turn storage on under load](../tests/system/test_power_cuts.py). For a fleet it would be a new feature. |
+| One request stops all clients for two returns | It still does. | Claim 5 needs the second crash. **It doesn't show that the others must wait for it.** The suspect could be tried on a third guest while they are served. That needs the memory of another image, and is untried. |
+| An address gets three tries, and its bar hits all behind it | It still does, but their open connections go on. | Claim 6. `test_an_addresss_crashes_and_its_bar_follow_the_service_and_spare_its_open_connections` |
 
-**Tests.** [test_crashes.py](../tests/system/test_crashes.py), of which the last is expected to fail: it is an instance of claim 1. [test_restart.py](../tests/system/test_restart.py) shows that a state which hangs or crashes by itself is kept, and that a restart has every debit that SQLite confirmed.
+[test_restart.py](../tests/system/test_restart.py) shows that a state which hangs or crashes by itself is kept, and that a restart has every debit that SQLite confirmed.

@@ -1,5 +1,7 @@
 # Bug 821: every cut stalled a guest with many page tables
 
+Its bound has been replaced by [the third fix of bug 168](bug-168-a-write-without-a-fault-escaped-tracking.md), which reads all tables again, and more cheaply.
+
 Found by: a tester, who tried to break [the second fix of bug 168](bug-168-a-write-without-a-fault-escaped-tracking.md).
 
 **How it showed.** An idle server with 10,000 sleeping threads took 171 ms for each answer, and 3 before. On four cores it gave none in 30 s while it started them. A sparse table of 117 MiB did the like.

@@ -29,11 +29,13 @@ In run B those two are cut off at t, and the primary goes alone, answers a clien
 The backup's memory, its disk, its clock and each message that it gets are the same in both. P3 forces it to serve in A, within 2 s, so it serves in B.
 With a longer gap, run A has a second fault, such as a pause of the backup, and P3 no longer applies. Serving there rests on an assumption and not on this proof: that a process which has not restarted, and whose count of requests has not fallen, has kept its memory.
 
-**2. A restoration within 1.5 s** of the replica's last contact with most members or its partner, from copied folders. The partner must go alone, answer and die in that time too. This is an assumption about time, and no impossibility, since the members' `/metrics` would show a restart.
-But they are read only every 10 s. So the replica would be told the same in a run in which the members were restarted in turn during those seconds, and the primary then died with etcd's leader. P3 covers that run.
+**2. A restoration within 1.5 s** of the replica's last contact with most members or its partner, from copied folders. The partner must go alone, answer and die in that time too. This is closed wherever the members' `/metrics` can be read.
+In a new term, a replica whose partner is silent inspects the members before it goes on. If most have been restarted, it waits as after a long gap. Each new term also brings the routine inspections forward, so that an earlier restart is not taken for that one.
+The cost: if most members are restarted in turn, and within 10 s the primary dies with etcd's leader, the backup can wait for that primary's machine.
+Members that don't answer the inspection within 0.5 s, or that a load balancer hides, are believed. Behind one, a primary that dies with etcd's leader looks just the same, and P3 covers that run.
 
 **3. A partner's machine that comes back, and has forgotten too.** After a power cut, its disk was wiped or put back, and so was etcd. That is the same, to every machine, as a power cut at the moment of the snapshot, from which P7 demands a return, also with one disk wiped.
-A living replica is misled only by a disk that was put back to a copy which etcd's snapshot doesn't expose, or, where the partner's disk doesn't count or was struck since, by a kept record that was lost. That record is synced, but answers don't wait for it.
+A living replica is misled only by a disk that was put back to a copy which etcd's snapshot doesn't expose, or, where the partner's disk doesn't count or was struck since, by a kept record that is the snapshot's own. One that is missing or older [no longer vouches](bug-255-a-disk-served-though-the-spare-knew-of-a-later-record.md). That record is synced, but answers don't wait for it. To hold a lone replica's first answer for that sync, where no disk counts, has not been tried.
 No promise forces a living replica to serve there. It does so since otherwise no word of any machine could ever end its wait.
 
 **4. An operator's revival beside a replica that is out of reach.** A lone primary that was away for a revival and for a rollback that hides it is told just what it is after a restart of etcd. It could only wait for an operator after each of those, and doesn't.
@@ -43,7 +45,7 @@ In the third the backup is told all that it is in the first, and the primary and
 So the simulator must excuse such a run, and does so only where that run's own facts show that nothing could have warned the backup.
 
 **A try at the longer gap.** A replica was made to wait for its partner's machine after every gap of over 2 s, whatever the members said. The first expected failure then passed, and so did 1,000 simulated runs.
-But seven tests of takeovers failed, among them `HealthyPairNeedsNoArbiterButALoneReplicaDoes`: any outage of etcd beside one dead machine then took a revival, which resets every connection and makes the operator serve that same state on no better evidence. It was undone. Way 2 was not tried.
+But seven tests of takeovers failed, among them `HealthyPairNeedsNoArbiterButALoneReplicaDoes`: any outage of etcd beside one dead machine then took a revival, which resets every connection and makes the operator serve that same state on no better evidence. It was undone.
 
 ## The evidence that is used
 
@@ -74,7 +76,7 @@ At first a lone primary too stayed silent after an announcement, though etcd sho
 
 At first a replica looked for that evidence only after a gap of a second. In one run of nine, the lab paused a backup, replaced it, killed its primary and restored etcd by `etcdctl` within 0.9 s, and that backup took over with its old state.
 Now two signs count however short the gap. Members that start again from copied folders are in a new term, and an answer in a new term vouches for nobody until the partner has spoken, or everybody has been asked.
-And `etcdctl` begins the log again, which is looked at beside each swap, and beside the write that prepares for one. A member that doesn't tell its log within 0.4 s, or `arbiter.timeout_ms` if that is longer, is believed, or it could hold up every takeover.
+And `etcdctl` begins the log again, which is looked at beside each swap, and beside the write that prepares for one. At first a member that didn't tell its log within 0.4 s was believed. Now that write's outcome is unknown, and the next goes to another member and asks in the other way. A member that is slow to tell so costs a takeover 0.4 s or more.
 All members' virtual machines, reverted within a second, show neither sign. The replica is then told just what it is in an ordinary takeover, and to ask first would add half a second to each of those.
 
 A joiner's acks also ended its primary's gap, and with that the meaning of an announcement, though a joiner knows only what its primary has sent it. Only a partner's word counts now. That was found by reading.
@@ -91,8 +93,8 @@ The wait has `RestartedMembersTest` there, tests in [test_late_disks.py](../test
 The short gaps have `HoweverBrieflyItHasSleptIfTheArbiterWasRestarted` and the two after it, and `DecisiveWriteIsNotConfirmedByAnEtcdThatWasRestored`; the joiner has `JoinersAcksProveNothingOfALonePrimarysState`. The simulator runs that code, but has no check of its own for it.
 The table's rows have tests in the same file, in [etcd_test.cc](../src/io/etcd/etcd_test.cc) and in [test_old_states.py](../tests/system/test_old_states.py), and `sim_catches_later_record_forgotten`.
 
-A tester saw one more thing, which has no test. If the files name a copy of etcd while the old one still runs, an election of that one can pass for its end, and a replica moves to the copy: in 1 of 30 elections, on crowded cores. Stop the old etcd before the files name its copy.
-And by reading, a swap is confirmed unchecked if the look at etcd's log beside it takes over 400 ms.
+A tester saw one more thing. If the files named a copy of etcd while the old one still ran, one failed read of that passed for its end, and a replica moved to the copy: in 1 of 30 elections, on crowded cores. The old one must now have been silent for 4 s, which [test_upkeep.py](../tests/system/test_upkeep.py) checks. No wait can tell a longer outage from its end. Stop the old etcd before the files name its copy.
+The look at the log that goes unanswered has `NoDecisiveWriteIsConfirmedWhileTheLookAtTheLogGoesUnanswered`.
 
 ## What a third machine closes
 

@@ -81,7 +81,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 67 | [A mute backup stalled clients on a tight network](bug-67-a-mute-backup-stalled-a-tight-network.md) | **open**, wholly or in part |
 | 68 | [A resync trickled behind its primary's own queue](bug-68-a-resync-trickled-behind-its-primarys-queue.md) | fixed |
 | 69 | [A fault just after a resync stalls clients for too long](bug-69-a-fault-just-after-a-resync-stalls-too-long.md) | **open**, wholly or in part |
-| 70 | [Late answers from etcd were thrown away](bug-70-late-answers-from-etcd-were-thrown-away.md) | **open**, wholly or in part |
+| 70 | [Late answers from etcd were thrown away](bug-70-late-answers-from-etcd-were-thrown-away.md) | fixed |
 | 71 | [Before Linux 6.7, a large guest loses each backup](bug-71-comparing-a-large-image-drops-each-backup.md) | **open**, wholly or in part |
 | 72 | [With a distant etcd, no switchover ever began](bug-72-no-switchover-with-a-distant-etcd.md) | fixed |
 | 73 | [A switchover that met a wipe could not be restored](bug-73-a-switchover-that-met-a-wipe-could-not-be-restored.md) | fixed |
@@ -180,7 +180,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 152 | [A backup whose link port failed after a pause took over from a sound primary](a-pair-outranks-a-lone-replica.md#the-problem) | fixed, with a warm spare |
 | 153 | [etcd gave its status only to root, and a restoration went unnoticed](bug-153-etcd-gave-its-status-only-to-root.md) | fixed |
 | 154, 155 | [A dying primary was copied over its twin, and a failing twin counted as protection](bug-154-a-dying-primary-was-copied-over-its-twin.md) | **open**, wholly or in part |
-| 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | **open**, wholly or in part |
+| 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | fixed |
 | 169 | [Debian's kernel refused the fault log to the packaged service](bug-169-debians-kernel-refused-the-fault-log.md) | fixed |
 | 156 | [A server's `fsync` succeeded and saved nothing](a-redo-log-of-the-shadow.md) | fixed |
 | 157 | [A server that only queried an SQLite file never saw a change](one-owner-for-each-path.md#the-problem) | fixed |
@@ -197,13 +197,13 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 213 | [With storage, a server stands still at half of a machine](bug-213-a-storing-server-stands-still-at-half-a-machine.md) | **open**, wholly or in part |
 | 210 | [No disk could serve once etcd had lost the record](bug-210-no-disk-could-serve-once-etcd-had-lost-the-record.md) | fixed |
 | 211 | [A disk that has lost its last writes can serve](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md) | **open**, wholly or in part |
-| 215 | [A forged SYN can end a connection after a failure](bug-215-a-forged-syn-can-end-a-connection-after-a-failure.md) | **open**, wholly or in part |
+| 215 | [A forged SYN can end a connection after a failure](bug-215-a-forged-syn-can-end-a-connection-after-a-failure.md) | fixed |
 | 216 | [One client that loses packets costs a sound backup](bug-216-a-lossy-client-costs-the-backup.md) | fixed |
 | 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | fixed |
 | 220 | [A stored RST acknowledges a byte that the state lacks](bug-220-a-stored-reset-acknowledges-too-much.md) | fixed |
 | 221 | [A recovery whose claim etcd forgot gives up the state that it loaded](bug-221-a-forgotten-claim-costs-a-second-load.md) | **open**, wholly or in part |
 | 222 | [A standby is not taken back when the spare dies](bug-222-a-standby-is-not-taken-back-when-the-spare-dies.md) | fixed |
-| 250 | [A standby that has seen etcd lose the record never rejoins](bug-250-a-standby-that-distrusts-etcd-never-rejoins.md) | **open**, wholly or in part |
+| 250 | [A standby that has seen etcd lose the record never rejoins](bug-250-a-standby-that-distrusts-etcd-never-rejoins.md) | fixed |
 | 305 | [An overload of several cores parts the pair](bug-305-an-overload-of-several-cores-parts-the-pair.md) | fixed |
 | 251 | [The last slow batch of an overload passes for a stuck guest](bug-251-a-slow-batch-passes-for-a-stuck-guest.md) | fixed in the simulator |
 | 252 | [A standby that was asked to stop ended beside a dead primary](tracing-the-last-fresh-seeds.md#two-checks-made-strict) | fixed |
@@ -217,7 +217,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 298 | [ARP went unanswered during a deploy](a-deploy-changes-the-process-and-not-the-image.md#what-a-second-reader-found) | fixed; found by reading, and not reproduced |
 | 320 | [A witness at an old copy of etcd kept a sound disk from serving](tracing-the-last-fresh-seeds.md#a-witness-at-an-old-copy-of-etcd) | fixed |
 | 321 | [A merge lent a sound ACK to forged bytes](tracing-the-last-fresh-seeds.md#a-merge-lent-a-sound-ack-to-forged-bytes) | fixed |
-| 322 | [A rollback in a switchover strands the old primary](bug-322-a-rollback-in-a-switchover-strands-the-old-primary.md) | **open**, wholly or in part |
+| 322 | [A rollback in a switchover strands the old primary](bug-322-a-rollback-in-a-switchover-strands-the-old-primary.md) | fixed |
 | 323 | [A backup yields to a disk that is yet to be loaded](bug-323-a-backup-yields-to-a-disk-that-is-yet-to-be-loaded.md) | fixed |
 | 324 | [A spare that warms after the primary died is not awaited](bug-324-a-spare-that-warms-after-the-primary-died-is-not-awaited.md) | fixed |
 | 330 | [The scavenger punched out its own stack](bug-330-the-scavenger-punched-out-its-own-stack.md) | fixed |
@@ -231,7 +231,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 375 | [A switchover lost a race with the list of disks](bug-375-a-switchover-lost-a-race-with-the-list-of-disks.md) | fixed |
 | 376 | [A lone deploy on a failing disk never ends](bug-376-a-lone-deploy-on-a-failing-disk-never-ends.md) | fixed |
 | 430 | [A join deepens a lone primary's overload](bug-430-a-join-deepens-a-lone-primarys-overload.md) | **open**, wholly or in part |
-| 377 | [A primary waits for a partner that has lost its disk](bug-377-a-primary-waits-for-a-partner-that-has-lost-its-disk.md) | **open**, wholly or in part |
+| 377 | [A primary waits for a partner that has lost its disk](bug-377-a-primary-waits-for-a-partner-that-has-lost-its-disk.md) | fixed |
 | 378 | [A record that is lost as a disk is struck holds output](bug-378-a-record-that-is-lost-as-a-disk-is-struck-holds-output.md) | **open**, wholly or in part |
 | 325 | [A recovery asks no single member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) | fixed |
 | 318 | [A joiner took its own primary's record for a rival's](bug-318-a-joiner-took-its-own-primarys-record-for-a-rivals.md) | fixed |
@@ -253,7 +253,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 460 | [A full send buffer is taken for a hang](bug-460-a-full-send-buffer-is-taken-for-a-hang.md) | fixed |
 | 470 | [A standby's resync never ended](bug-470-a-standbys-resync-never-ended.md) | fixed |
 | 471 | [A winner that can't send its image goes alone](bug-471-a-winner-that-cannot-send-its-image-goes-alone.md) | fixed |
-| 472 | [A repeated SYN-ACK offers a window that is then rounded back](bug-472-a-repeated-syn-ack-offers-a-window-that-is-rounded-back.md) | **open**, wholly or in part |
+| 472 | [A repeated SYN-ACK offers a window that is then rounded back](bug-472-a-repeated-syn-ack-offers-a-window-that-is-rounded-back.md) | fixed |
 | 473 | [A failed replay and a silent member of etcd keep the other disk waiting](bug-473-a-failed-replay-and-a-silent-member-keep-the-other-disk-waiting.md) | fixed |
 | 474 | [A faulty spare leaves a claimant alone](bug-474-a-faulty-spare-leaves-a-claimant-alone.md) | fixed |
 | 475 | [A short pause on a detour costs the backup](bug-475-a-short-pause-on-a-detour-costs-the-backup.md) | **open**, wholly or in part |
@@ -312,8 +312,8 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 683 | [Some refused calls were not named](bug-683-some-refusals-went-unnamed.md) | fixed |
 | 740 | [A revoked certificate's links stayed up](bug-740-a-revoked-certificates-links-stayed-up.md) | fixed |
 | 741 | [A lock on one of the machine's files excludes no other program](bug-741-locks-on-the-machines-files-exclude-nobody.md) | **open**, wholly or in part |
-| 742 | [A sealed vDSO went unnoticed](bug-742-a-sealed-vdso-went-unnoticed.md) | **open**, wholly or in part |
-| 743 | [The process that parses strangers' frames could become root](bug-743-the-parser-of-frames-could-become-root.md) | **open**, wholly or in part |
+| 742 | [A sealed vDSO went unnoticed](bug-742-a-sealed-vdso-went-unnoticed.md) | fixed |
+| 743 | [The process that parses strangers' frames could become root](bug-743-the-parser-of-frames-could-become-root.md) | fixed |
 | 752 | [In a fleet, a replica whose guest had died took the warm spare's place](bug-752-a-crashed-replica-took-the-warm-spares-place.md) | fixed |
 | 776 | [An earlier build's store could not be run](bug-776-an-earlier-builds-store-could-not-be-run.md) | fixed |
 | 777 | [Renamed machines could not be revived](bug-777-renamed-machines-could-not-be-revived.md) | fixed |
@@ -325,7 +325,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 644 | [A key with a passphrase crashed every replica](bug-644-a-key-with-a-passphrase-crashed-every-replica.md) | fixed |
 | 645 | [A deploy renumbered files](bug-645-a-deploy-renumbered-files.md) | fixed |
 | 646 | [A failed restart claimed success](bug-646-a-failed-restart-claimed-success.md) | fixed |
-| 647 | [A reload deafened nginx](bug-647-a-reload-deafened-nginx.md) | fixed |
+| 647 | [A reload deafened nginx](bug-647-a-reload-deafened-nginx.md) | **open**, wholly or in part |
 | 648 | [A large volume stalls a deploy](bug-648-a-large-volume-stalls-a-deploy.md) | **open**, wholly or in part |
 | 649 | [A deployed archive was refused](bug-649-a-deployed-archive-was-refused.md) | fixed |
 | 650 | [A removed build barred the return](bug-650-a-removed-build-barred-the-return.md) | fixed |
@@ -335,10 +335,10 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 654 | [A long path ended a restart](bug-654-a-long-path-ended-a-restart.md) | fixed |
 | 655 | [An etcd without logins locked replicas out](bug-655-an-etcd-without-logins-locked-replicas-out.md) | fixed |
 | 656 | [A sealed key barred backups](bug-656-a-sealed-key-barred-backups.md) | fixed |
-| 657 | [A deploy chills the spare](bug-657-a-deploy-chills-the-spare.md) | **open**, wholly or in part |
+| 657 | [A deploy chills the spare](bug-657-a-deploy-chills-the-spare.md) | fixed |
 | 658 | [A restart released alone](bug-658-a-restart-released-alone.md) | fixed |
 | 659 | [A restart lowered limits](bug-659-a-restart-lowered-limits.md) | fixed |
-| 660 | [A grown state fills the files](bug-660-a-grown-state-fills-the-files.md) | **open**, wholly or in part |
+| 660 | [A grown state fills the files](bug-660-a-grown-state-fills-the-files.md) | fixed |
 | 661 | [A failed disk barred a backup after a deploy](bug-661-a-failed-disk-barred-a-backup-after-a-deploy.md) | fixed |
 | 662 | [Save replaced a symbolic link](bug-662-save-replaced-a-symbolic-link.md) | fixed |
 | 663 | [Check skipped etcd's files](bug-663-check-skipped-etcds-files.md) | fixed |
@@ -352,10 +352,10 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 820 | [A mapping that grew in place missed another program's bytes](bug-820-a-grown-mapping-missed-appended-bytes.md) | fixed |
 | 830 | [A slow primary is blamed, but goes late](bug-830-a-slow-primary-is-blamed-but-goes-late.md) | **open**, wholly or in part |
 | 604 | [The main load has no slack for a crowded host](bug-604-the-main-load-has-no-slack-for-a-crowded-host.md) | **open**, wholly or in part |
-| 606 | [Timeouts that can't keep the bound are accepted](bug-606-timeouts-that-miss-the-bound-are-accepted.md) | **open**, wholly or in part |
+| 606 | [Timeouts that can't keep the bound are accepted](bug-606-timeouts-that-miss-the-bound-are-accepted.md) | fixed |
 | 831 | [Overlapping SACK blocks were read in two ways](bug-831-overlapping-sack-blocks-were-read-two-ways.md) | fixed |
-| 700 | [A failed join costs a spare its warmth](bug-700-a-failed-join-costs-a-spare-its-warmth.md) | **open**, wholly or in part |
-| 753 | [One spare warms two pairs of one host](bug-753-one-spare-warms-two-pairs-of-one-host.md) | **open**, wholly or in part |
+| 700 | [A failed join costs a spare its warmth](bug-700-a-failed-join-costs-a-spare-its-warmth.md) | fixed |
+| 753 | [One spare warms two pairs of one host](bug-753-one-spare-warms-two-pairs-of-one-host.md) | fixed |
 | 760 | [Four distant downloads kept every joiner out](bug-760-downloads-kept-every-joiner-out.md) | fixed |
 | 761 | [A deploy slowed a distant download a hundredfold](bug-761-a-deploy-crippled-downloads.md) | fixed |
 | 762 | [A reload ended a Go server](bug-762-a-reload-ended-a-go-server.md) | fixed |
@@ -364,17 +364,47 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 775 | [Create started empty beside waiting disks](bug-775-create-started-empty-beside-waiting-disks.md) | fixed |
 | 779 | [Arguments in brackets were split](bug-779-arguments-in-brackets-were-split.md) | fixed |
 | 780 | [Create ignored its own store](bug-780-create-ignored-its-own-store.md) | fixed |
-| 781 | [The link's certificates expire in silence](bug-781-certificates-expire-in-silence.md) | **open**, wholly or in part |
+| 781 | [The link's certificates expire in silence](bug-781-certificates-expire-in-silence.md) | fixed |
 | 782 | [A store that had been removed went on counting](bug-782-a-removed-store-went-on-counting.md) | fixed |
 | 783 | [A replaced storage key went unnoticed until the next start](bug-783-a-replaced-key-went-unnoticed.md) | fixed |
 | 784 | [An interrupted `save` or `restore` left its image behind](bug-784-interrupted-commands-left-images.md) | fixed |
 | 785 | [`init` gave an added machine no storage, or another key](bug-785-init-gave-a-machine-another-key.md) | fixed |
 | 786 | [The key could not be changed on two machines that pause when alone](bug-786-the-key-could-not-be-changed-with-pause.md) | fixed |
 | 787 | [A second create replaced a living service](bug-787-a-second-create-replaced-a-living-service.md) | fixed |
-| 811 | [Two machines without storage give up the last disk](bug-811-two-machines-without-storage-give-up-the-last-disk.md) | **open**, wholly or in part |
+| 811 | [Two machines without storage give up the last disk](bug-811-two-machines-without-storage-give-up-the-last-disk.md) | fixed |
 | 812 | [A silent spare and a struck disk kept the service down](bug-812-a-silent-spare-and-a-struck-disk-kept-the-service-down.md) | fixed |
 | 821 | [Every cut stalled a guest with many page tables](bug-821-every-cut-stalled-a-sparse-guest.md) | fixed |
 | 823 | [A slow handler passed the rehearsal](bug-823-a-slow-handler-passed-the-rehearsal.md) | fixed |
-| 824 | [A restart with a missing program ended the service](bug-824-a-restart-with-a-missing-program-ended-the-service.md) | **open**, wholly or in part |
-| 794 | [A periodic job still fails over](bug-794-a-periodic-job-still-fails-over.md) | **open**, wholly or in part |
+| 824 | [A restart with a missing program ended the service](bug-824-a-restart-with-a-missing-program-ended-the-service.md) | fixed |
+| 794 | [A periodic job still fails over](bug-794-a-periodic-job-still-fails-over.md) | fixed |
 | 832 | [A client is left waiting after a run of crashes](bug-832-a-client-is-left-waiting-after-a-run-of-crashes.md) | **open**, wholly or in part |
+| 840 | [A faulty spare's summonses kept the standby from dialling](bug-840-a-spares-summonses-kept-the-standby-from-dialling.md) | fixed |
+| 841 | [A standby gave way before it had asked for its turn](bug-841-a-standby-gave-way-before-it-had-asked.md) | fixed |
+| 911 | [Bugs 911 and 912: a program that could not load ended every machine](bug-911-a-program-that-could-not-load-ended-every-machine.md) | fixed |
+| 925 | [A narrow digest lets a hang be copied](bug-925-a-narrow-digest-lets-a-hang-be-copied.md) | fixed |
+| 926 | [A switchover stalled name lookups](bug-926-a-switchover-stalled-lookups.md) | fixed |
+| 929 | [A crash trial freed a sound machine's locks](bug-929-a-crash-trial-freed-locks.md) | fixed |
+| 930 | [A surge of requests freed a sound machine's locks](bug-930-a-surge-freed-locks.md) | fixed |
+| 931 | [A late copy repeated a datagram](bug-931-a-late-copy-repeated-a-datagram.md) | fixed |
+| 932 | [An excused job is copied](bug-932-an-excused-job-is-copied.md) | fixed |
+| 933 | [A mapping of one of the machine's files could not grow in place](bug-933-a-mapping-could-not-grow-in-place.md) | fixed |
+| 934 | [A surge timed healthy clients out](bug-934-a-surge-timed-clients-out.md) | fixed |
+| 842 | [A standby gives up a stuck guest just after its primary has died](bug-842-a-standby-gives-up-a-stuck-guest.md) | **open**, wholly or in part |
+| 860 | [A reverted replica stood by with its old state](bug-860-a-reverted-replica-stood-by.md) | fixed |
+| 890 | [A standing backlog kept the spare cold](bug-890-a-standing-backlog-kept-the-spare-cold.md) | fixed |
+| 900 | [A failover lifted the bar](bug-900-a-failover-lifted-the-bar.md) | fixed |
+| 913 | [A crash in a rehearsal cost the primary](bug-913-a-crash-in-a-rehearsal-cost-the-primary.md) | **open**, wholly or in part |
+| 914 | [A restart saved a server that never listened](bug-914-a-restart-saved-a-server-that-never-listened.md) | fixed |
+| 915 | [A repeated signal was said not to be given](bug-915-a-repeated-signal-was-said-not-to-be-given.md) | fixed |
+| 927 | [A torn frame condemned the input log](bug-927-a-torn-frame-condemned-the-input-log.md) | fixed |
+| 928 | [A dial ignored its sentence](bug-928-a-dial-ignored-its-sentence.md) | fixed |
+| 940 | [A crash went round the machines, and was never tried](bug-940-a-crash-went-round-the-machines.md) | fixed |
+| 941 | [A silent culprit never heard of its reset](bug-941-a-silent-culprit-never-heard-of-its-reset.md) | **open**, wholly or in part |
+| 942 | [A switchover dropped a crash's trial](bug-942-a-switchover-dropped-a-crashs-trial.md) | fixed |
+| 950 | [Unmapping many scattered blocks stalled all clients](bug-950-many-gaps-stalled-clients.md) | fixed |
+| 951 | [Tracking by unmapping slows large reads](bug-951-unmapping-slows-large-reads.md) | **open**, wholly or in part |
+| 953 | [A file that differs by design costs failovers](bug-953-a-file-that-differs-by-design-costs-failovers.md) | fixed |
+| 954 | [A redial waits at a full table](bug-954-a-redial-waits-at-a-full-table.md) | **open**, wholly or in part |
+| 955 | [A wait for another program's lock passed for a hang](bug-955-a-wait-for-a-lock-passed-for-a-hang.md) | fixed |
+| 956 | [A long rehearsal blames the signal](bug-956-a-long-rehearsal-blames-the-signal.md) | **open**, wholly or in part |
+| 910 | [A restart resets no waiting client](bug-910-a-restart-resets-no-waiting-client.md) | **open**, wholly or in part |

@@ -25,4 +25,5 @@ It goes on looking and trying, and a disk that answers late is heeded from then 
 A dead disk is then the same as a wiped one, and so has [that limit](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md).
 
 **Power cuts with failed syncs.** 54 cuts with the input log, among 17 failed syncs, gave no wrong answer and no reset. But 6,796 requests went unanswered, and one connection was silent for 90 s.
-That may be the clients' own backoff. **It was not traced,** and no capture was taken. Two more runs ended without a verdict, when the injected fault made ext4 read-only.
+That run left no capture. A like one, of 17 cuts with the service up for a fifth of the time, kept a connection waiting for 60 s, and `ss` showed why: half of the clients had doubled their timers seven times, to 27 s, since each repeat met another outage. All were answered once the cuts had ended.
+Where the audit lets clients come back between cuts, [156 cuts left nothing unanswered](auditing-power-cuts.md#the-complaint-of-p5-and-failed-syncs). Two more runs ended without a verdict, when the injected fault made ext4 read-only.

@@ -88,7 +88,8 @@ By a reader who wrote none of them. It covers each change since `94e9f9b8` that 
 | 483 excused an old disk | That failure is real, and is now under bug 211. |
 | The crash trial's lost assertion | Put back. |
 | The model assumes rule 25 | Its README says so. It is not mended. |
-| The order in which a link's lanes end; the oracle's two wide excuses; system tests without storage | Not mended. |
+| The order in which a link's lanes end | Any order again: see [bug 940](bug-940-a-crash-went-round-the-machines.md). |
+| The oracle's two wide excuses; system tests without storage | Not mended. |
 
 The third reader also found `core_not_tracked`, `test_late_disks` and `test_old_states` as strict as before.
 

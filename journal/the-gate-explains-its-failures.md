@@ -22,7 +22,7 @@ One test turned out to rest on that: on three or six cores a join fitted within 
 | `test_cores`, a SIGSEGV after a takeover, at `94e9f9b8` | That tree had [bug 330](bug-330-the-scavenger-punched-out-its-own-stack.md), which shows just so. There is no stack, so that is not proved. |
 | `test_archives`, a disk struck as slow | [Bug 227](bug-227-a-large-write-can-strike-a-disk.md)'s kind. Not repeated. |
 | `ALongUploadGetsAScaledWindow`, at `94e9f9b8` | By reading, an upload then had to bring four windows within one period, of about five round trips, or its count began again. A leaky bucket has replaced that. No failure showed in 100 runs. The old code was not run again. |
-| Twenty switchovers, with a stall of 2,054 ms. A thin line, with 0.5% too many bytes | **Unexplained,** and not yet forced. The host was stealing up to 48%. |
+| Twenty switchovers, with a stall of 2,054 ms. A thin line, with 0.5% too many bytes | **Unexplained.** [The tries](#tries-at-the-unexplained-failures) are below. The host was stealing up to 48%. |
 
 **A lead.** On those six cores `FiftyPairs` failed in another way: etcd answered too late for all of 180 s. A replica that wants a lease asks every 60 ms while it has no answer, so fifty of them may keep a slow etcd slow.
 
@@ -34,9 +34,82 @@ One test turned out to rest on that: on three or six cores a join fitted within 
 | Every guest, under the address sanitizer | The new stack canary read a fifth key from an array of four. |
 | `test_verifying_catches_a_core_whose_writes_are_missed` | The fix of bug 168 repaired the bug that the test plants. |
 | One test each in `test_late_disks`, `test_old_states` and `test_bad_input` | They expected a log line, a kept record without a checksum, and a refusal, which the fixes of bugs 323, 629 and 651 had changed. |
-| `ClientsThatNeverReadSlowNobodyElse`, in a later run under the address sanitizer, beside builds and labs | **Unexplained.** A download took 53 round trips, where 20 are allowed. It then failed 3 of 200 runs, with up to 258. The plain build passed all of 1,160, and the sanitized one all of 500 once bugs 760 and 764 were fixed. Crowding one core did not force it. |
+| `ClientsThatNeverReadSlowNobodyElse`, in a later run under the address sanitizer, beside builds and labs | [The test's own race](#a-test-that-did-not-wait-for-its-server). A download took 53 round trips, where 20 are allowed. It then failed 3 of 200 runs, with up to 258. The plain build passed all of 1,160, and the sanitized one all of 500 once bugs 760 and 764 were fixed. Crowding one core did not force it. |
 
 Before the runs, three of the gate's seeds failed, and their scripts are kept: bugs 830, 832 and 412.
 
 One shard of the simulator's scripts, under the thread sanitizer, kept the machine waiting for minutes, and was ended by hand since the run had failed already. There are now 48 shards.
 For the same reason its last 677 system tests were run apart, on 24 cores.
+
+## A test that did not wait for its server
+
+`ClientsThatNeverReadSlowNobodyElse` connects 3,000 hogs, and then counts the batches that a download takes. It assumed that the server had finished with the hogs by then.
+But a lone thread is preempted once a batch has taken 100 ms of processor time, and then gets 1 ms in each batch. So the count included the server's backlog.
+
+| a build that preempts after about 4 ms | the test as it was | with a wait until the server is idle |
+|---|---|---|
+| in every batch | 20 of 20 failed, with 135 to 183 round trips | 12 of 40 failed, with 21 or 22, since the download was preempted too |
+| only in 16 of the hogs' batches | 31 of 40 failed | 0 of 40 |
+
+The limit is unchanged. The first failures kept no record of a preemption, so this cause fits them, but is not proved for them.
+
+## Tries at the unexplained failures
+
+These ran on `0fb2fe35`, on three cores. To imitate the host, a real-time process took 48% of each core, in bursts of 15 ms on average and 80 at most.
+
+| test | result |
+|---|---|
+| A thin line | No failure in 16 runs. With the bursts it carried 411,000 to 432,000 bytes, and without them 409,000 to 441,000. So the stolen time is probably not the cause. The limit of 450,000 is about three standard deviations above the mean, so chance alone may reach it in one run of some hundreds. |
+| Twenty switchovers | No failure in 4 runs. |
+| `Hogs`, clients that never read | It passed its one run. |
+| `Hogs`, a SYN flood | It failed its one run, with a stall of 3.1 s before any fault. The median wait was 0.26 s, so the flood had overloaded what was left of the cores. Nothing was wrong or reset, and the pair stayed whole. That is a way in which this test can fail beside `FiftyPairs`, which pinning now prevents. |
+
+## The run on `e0f0fb5e`
+
+It failed `sim_overload`, with seed 263838296704086, which is [bug 178](bug-178-a-thin-link-stalls-three-machines.md). A trial beforehand had stopped at the first such seed, and so had hidden this one: give it `--most-failures`.
+The run was ended after its unit tests. Its system tests, but for `FiftyPairs`, were then run apart on 16 cores, and all 812 passed.
+
+## With the default storage
+
+`./run test --stored` gives the default storage to tests that otherwise have none. Its tests ran on `e0f0fb5e`, nine at a time on 16 cores, without those of `VerifiedWarmSpare`. 106 passed, and three failed.
+
+| test | what is known |
+|---|---|
+| `VerifiedWarmSpare`, in an earlier run | [Bug 890](bug-890-a-standing-backlog-kept-the-spare-cold.md), which is fixed. |
+| Two of `Shortages` | **Open.** The lone primary can't start the image's thread, so it can't save, and output waits. |
+| `SlowEtcd`, answers that come a little late | **Open, and not traced.** A stall of 3.3 s. A lone replica's answers now also wait for etcd, for bug 211, and an earlier run without that passed. |
+
+## Seeds that were not traced
+
+These failed on commits between `e0f0fb5e` and `03b91dd9`. A seed means another run on other code.
+
+| seeds | complaint |
+|---|---|
+| 5426598948645, and 5426598948520 with `--overload` | P3 |
+| 2990297780507 with deploys, 2990297780519 with storms, 2990297782955, and 191689586703100 with `--overload` | P3, after repeated takeovers because the primary could not pair with the spare |
+| 106705021132222 and 106705021136143, with crashing requests | The clients never finished. |
+| 40587315522876, with crashing requests | A replica stayed out of touch for good. It may be bug 377, which has been fixed since. |
+
+## The run on `960792c`
+
+Three planted bugs were no longer caught, and none of those checks is mended yet. The `FAIL` line said only "It printed nothing", since CTest breaks such a verdict over two lines, which `CTEST_LINE` doesn't match.
+
+| planted bug | what is known |
+|---|---|
+| `sick_standby_never_summoned` | Its script now shows it in 2 of 1,800 seeds (1212 and 1453), and the gate runs 300. It needs a better aim. |
+| `spare_not_asked`, `notices_not_awaited` | By reading, bug 83's new look at restarted members stops the old state first. Their aims need members that are reverted with their memory. |
+
+The lint, fuzzers, seeds, models and unit tests passed, with the sanitizers too. The run was ended after 34 system tests, and the other 806 ran apart, 18 at a time.
+One failed, and is not traced: in `test_a_new_machine_is_sent_the_old_runtime_and_a_half_done_upgrade_can_be_undone`, a machine exited during `lab up`.
+
+An earlier try, with 28 tests at a time beside three builds, was ended after seven failures. Four were stalls of 3 to 9 s. In `VerifiedWarmSpare` a standby joined, but not as warm.
+Both `Hogs` tests failed too: the flood left 564 MiB where under 545 are allowed, and the hogs could send 768 more bytes where none are.
+
+A reviewer read the changed tests, and these objections are open:
+
+- The new excuse in the oracle's `before_discarding_state` matches bug 221, and probably hides it.
+- `test_a_primary_that_once_missed_a_file_is_a_twin_after_a_switchover` no longer reaches its subject. It needs a file larger than `memory_mib`.
+- No real Go guest is tried with a sealed vDSO.
+- `only_unwitnessed_disk_is_left`, and the exemption of every RST in `replays.cc`, are too wide.
+- The gate of rule 25 now catches three planted bugs before the oracle can. One should disable that gate too.
+- docs/promises.md still says that a healthy pair needs no arbiter, without the new exceptions.

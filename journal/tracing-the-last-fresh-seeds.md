@@ -64,7 +64,7 @@ When etcd was then put back to a snapshot, it wrote its old record again. It now
 |---|---|---|
 | 93045936424271 | rule 20 | [Bug 222](bug-222-a-standby-is-not-taken-back-when-the-spare-dies.md). A backup was put out for its full disk, and the spare was destroyed 5 ms later. Its script is in `spare_dies_in_pairing`. |
 | 220623431794978, overloaded | clock | The oracle's. A new primary's clock is behind by as long as its last stamp waited in the queues, and the check allows that. But it measured the queues at the takeover, when they had drained from 120 ms to 11. It now takes the wait of what arrived last. The script is in `takeover_as_queues_drain`. |
-| 4400795 | P6 | Not traced. Neither its script nor its commit was kept, and the seed now passes. |
+| 4400795 | P6 | [Bug 221](bug-221-a-forgotten-claim-costs-a-second-load.md). Its commit had not been kept, so the simulator was later built for each, from `4c0ccdbe` backwards. The seed fails at `5d42b899` and `ab4828ec`. After a blackout b loads its disk and its claim is written, but etcd forgets that as it answers. Two seconds later b takes the refusal of its next try for another machine's write, and discards the guest that it had loaded. It had released nothing, and its disk was unharmed. |
 
 ## A witness at an old copy of etcd
 

@@ -60,3 +60,18 @@ By `./run bench main --seconds 10`, on an otherwise idle virtual machine with 32
 
 **The main load's p99 is three times what it was, and ten times without storage.** The pause points to the fix of bug 168, by which each cut reads the guest's page tables. Stores are also no longer patched, for bug 670. The two were not timed apart.
 The fix is kept, since it closes a way to lose data. Reading the tables outside the pause would win most of it back.
+
+On `af10064e`, three runs of `./run bench spare-failover --faults 2 --seconds 30` stalled clients for 693 and 1,062 ms, 569 and 868, and 717 and 930. Nothing was released alone. `94e9f9b8` lacks that benchmark.
+
+## The fixes from `af10064e` to `e0f0fb5e`
+
+Measured in the same way, by `./run bench main --seconds 8`, and by `spare-failover --faults 2 --seconds 8` with the small load. Nothing was released alone.
+
+| | `af10064e` | `e0f0fb5e` |
+|---|---|---|
+| The main load's p50 | 9.2, 10.3, 10.5 | 10.7, 8.2, 13.6 |
+| Its p99 | 20.6, 21.1, 21.4 | 24.8, 15.0, 23.9 |
+| The stall when the primary is killed | 387, 400, 412 | 430, 449, 474 |
+| And the backup | 185, 210, 195 | 273, 275, 266 |
+
+A failover takes 50 to 80 ms longer, so that [a hiccup costs no copy](a-hiccup-costs-no-copy.md). The main load shows no change beyond its spread. A lone replica's wait for etcd (bug 211) and the longer cuts of large guests (bug 168) were not timed.

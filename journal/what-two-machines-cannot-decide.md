@@ -47,7 +47,7 @@ A protocol that tosses a coin loses with a chance of at least a half in one of t
 
 ## What the proof does not cover
 
-- **Shorter pauses.** P3 would allow a wait of about 1 s for a silent backup. The default waits 0.1 to 0.4 s, since every real death pays for the wait. That is a choice, and `timing.peer_timeout_ms` changes it.
+- **Shorter pauses.** P3 would allow a wait of about 1 s for a silent backup. The default waits [0.17](a-hiccup-costs-no-copy.md) to 0.4 s, since every real death pays for the wait. That is a choice, and `timing.peer_timeout_ms` changes it.
 - **A second path.** Replicas that could also pair across the clients' network would outlast a dead link port. Abreast has one `link.address`, and leaves that to a bond of two ports.
 - **A port that loses its carrier.** Its own machine could see that, if a switch lies between the two. No probe looks.
 - **A third holder of the input,** such as etcd. Abreast keeps card data out of etcd, and input alone doesn't reproduce a server that is not deterministic.

@@ -18,3 +18,21 @@ Speed work began once the third column was done. The last column was still open 
 
 **Why bug 83's longer gap was left.** The fix is to wait for the partner's machine after every gap of over 2 s, whatever etcd's members say of themselves. Then any outage or partition of etcd, with one dead machine, would need an operator's revival, which resets every connection.
 That would guard only against members whose virtual machines are reverted with their memory, to within the 10 s between two readings of their `/metrics`. This is a choice, and not a proof.
+
+## A second review, at `960792c`
+
+A reviewer tried to refute each claim that no fix exists, by reading alone. Those of 81, 252, 410 and 791 stand. These are refuted in part, and none of the fixes has been tried.
+
+| bug | a fix to try |
+|---|---|
+| 6, in periodic mode | When a request blocks unanswered, hold the checkpoint, run the backup on that input, and let the answer guard judge. |
+| 7 | If a link port fails, carry the link over the clients' network. Wait out a long copy that makes progress. |
+| 9 | Count the losses in numbered bursts that the gateway forwards back. |
+| 29, 211 | Hold each answer of a pair until etcd has noted it, and carry on after 1 s of silence. |
+| 82, without storage | Hold answers for a checkpoint that is kept in memory outside the guest. |
+| 83 | Release alone only after 1.2 s of silence. A takeover that is confirmed later awaits the partner or a revival. |
+| 107 | Send trains of probes between the replicas. |
+| 117 | Have the backup send its copies straight to the primary's end of the overlay. |
+| 154 | When files and answers both differ, keep both guests and pause. |
+| 378 | Release what both agree on and both disks have synced, and let recovery heed the later disk. |
+| 671 | Use fanotify's `FAN_ACCESS_PERM`, or let a write wait briefly for mounts to drop their pages. |

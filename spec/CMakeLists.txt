@@ -63,7 +63,14 @@ spin_test(catches_standby_discards pairing.pml breaks a_sound_machine_has_all -D
 spin_test(catches_joiner_forgets pairing.pml breaks a_sound_machine_has_all -DJOINER_FORGETS)
 spin_test(catches_standby_never_claims pairing.pml breaks sound_machines_serve -DSTANDBY_NEVER_CLAIMS)
 
+spin_test(turns turns.pml holds)
+spin_test(catches_overtime_not_awaited turns.pml breaks the_faulty_machine -DSTANDBY_NOT_AWAITED)
+spin_test(catches_winner_keeps_its_turn turns.pml breaks the_faulty_machine -DWINNER_KEEPS_ITS_TURN)
+spin_test(catches_standby_asks_late turns.pml breaks sound_machines_pair -DSTANDBY_ASKS_LATE)
+
 # What is not promised.
+spin_test(limit_slow_join turns.pml breaks sound_machines_pair -DJOIN=5)
+spin_test(limit_crawling_spare turns.pml breaks sound_machines_pair -DCRAWLING_SPARE_COUNTS)
 spin_test(limit_missed_deadline pairing.pml breaks nobody_releases_alone|a_sound -DDEADLINE_PASSES_ANYWAY)
 spin_test(limit_any_snapshot breaks ${safety} -DANY_SNAPSHOT ${rollback})
 spin_test(limit_careless_operator breaks ${safety} -DCARELESS_OPERATOR ${rollback})

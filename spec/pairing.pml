@@ -81,7 +81,8 @@ byte each; /* scratch, cleared after each step */
 bool has_served; /* since the calm, under the present record */
 
 /* Rule 25. A sound machine hears the other sound one, so as a standby it keeps writing the record,
- * and as a primary it has a joiner that gets on. A faulty one may seem to do either, or neither. */
+ * and as a primary it has a joiner that gets on. A faulty one may seem to do either, or neither.
+ * turns.pml proves from the timers that the overtime is long enough. */
 #ifdef STANDBY_NOT_AWAITED
 #define standby_writes false
 #else

@@ -1,5 +1,4 @@
 #include <fmt/core.h>
-#include <openssl/ssl.h>
 #include <pwd.h>
 
 #include <regex>
@@ -24,22 +23,16 @@ namespace {
 
 using Warnings = std::vector<std::string>;
 
-constexpr int kWarnOfExpiryDays = 30;
-
 bool anyone_can_read(const config::Path& file) {
   using std::filesystem::perms;
   return (std::filesystem::status(file).permissions() & perms::others_read) != perms::none;
 }
 
 void check_link(const config::Link& link, Warnings& warnings) {
-  io::TlsContext context(link);
-  int days = 0;
-  int seconds = 0;
-  ASN1_TIME_diff(&days, &seconds, nullptr,
-                 X509_get0_notAfter(SSL_CTX_get0_certificate(context.get())));
-  if (days < kWarnOfExpiryDays) {
-    warnings.push_back(fmt::format("{} expires in {} days, and then this machine can't pair.",
-                                   link.certificate.string(), days));
+  if (!io::TlsContext(link).is_valid_in(io::kWarnOfExpiry)) {
+    warnings.push_back(fmt::format(
+        "{} or its authority expires in under {} days, and then this machine can't pair.",
+        link.certificate.string(), io::kWarnOfExpiry.count()));
   }
   if (anyone_can_read(link.key)) {
     warnings.push_back(

@@ -54,10 +54,11 @@ bool has_restarted(const config::Config& config, const replica::Record& before) 
   if (now.restarts == before.restarts) return false;
   const auto said = daemon::ask_machine(config, now.primary.address);
   if (!said || said->witness != now.primary) return false;
-  if (said->restarted_in > before.epoch) return said->answers;
+  if (said->restarted_in > before.epoch) return said->answers && !said->is_deaf;
   if (now.reason != replica::kRecoveredReason || !said->answers) return false;
   throw Error(
-      "The new server ended before it was saved, and the old one is back, with its memory and its "
+      "The new server did not load, or ended before it was saved, and the old one is back, with "
+      "its memory and its "
       "connections. The machines' logs say why.");
 }
 
@@ -65,7 +66,9 @@ bool has_restarted(const config::Config& config, const replica::Record& before) 
 [[noreturn]] void give_up(const config::Config& config, const replica::Record& before) {
   const replica::Record now = stored_record(config);
   const auto said = daemon::ask_machine(config, now.primary.address);
-  if (now.restarts != before.restarts || !said || said->witness != now.primary)
+  if (now.restarts != before.restarts)
+    throw Error("The order has been obeyed, but no server is listening yet. See `abreast status`.");
+  if (!said || said->witness != now.primary)
     throw Error("The server is not running yet, and the order stands. See `abreast status`.");
   daemon::withdraw_restart(config);
   throw Error(

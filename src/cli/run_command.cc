@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "cli/command.h"
+#include "daemon/loop/confinement.h"
 #include "daemon/loop/fleet_agent_loop.h"
 #include "daemon/loop/loop.h"
 #include "daemon/loop/resident_code.h"
@@ -57,6 +58,7 @@ void begin_running(const config::Config& config) {
 
 void run_replica(const config::Config& config) {
   daemon::run_copies_of_libraries();
+  daemon::confine_replica(launch::find_user(config.guest.user));
   begin_running(config);
   keep_card_data_off_disks();
   put_heap_in_huge_pages();

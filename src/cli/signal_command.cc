@@ -54,13 +54,18 @@ void refuse_if_harmful(const config::Config& config, const admin::SignalOrder& o
       fmt::format("{} So {} was not given.", report.at("reason").get<std::string>(), order.name()));
 }
 
+bool was_given(const config::Config& config, admin::SignalOrder order) {
+  order.only_asks = true;
+  return ask(config, order.command()).at("outcome") == "given";
+}
+
 void run(const config::Config& config, const Options& options) {
   const auto order = admin::SignalOrder::parse(options.name, options.id);
   // The guest takes an id only once, so to ask what became of it is to give it again.
   auto give = [&] { return ask(config, order.command()).at("outcome").get<std::string>(); };
   if (ask(config, "status").at("role") != "primary")
     throw Error("Only the primary can signal the server. `abreast status` names it.");
-  if (!options.skips_rehearsal) refuse_if_harmful(config, order);
+  if (!options.skips_rehearsal && !was_given(config, order)) refuse_if_harmful(config, order);
   std::string outcome;
   try {
     wait_on_primary(config, "The guest has not taken the signal.",

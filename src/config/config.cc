@@ -15,6 +15,10 @@ constexpr auto kLongestHold = 1000ms;
 // Linux clients resend after about 0.2, 0.6, 1.4 and 3 s. Noticing a fault, with that same call to
 // the arbiter on top, has to beat the third or the stall is 3 s.
 constexpr auto kLongestTakeover = 1400ms;
+// The swap, and the announcement of the address.
+constexpr auto kTakeoverTakes = 80ms;
+// With less, a sick replica could beat a sound one to the record.
+constexpr auto kLeastSelfDoubt = 360ms;
 // A longer call leaves that much less for the rest. Beyond the most, the lease that a lone primary
 // has from one call would run out during the next.
 constexpr auto kUsualArbiterTimeout = 300ms;
@@ -251,9 +255,26 @@ void check_timing(Document& file, const Config& config) {
           fmt::format("come to at most {} with the arbiter's, the peer's and the guest's timeouts, "
                       "or a failover could stall clients for over 2 s",
                       kLongestTakeover.count()));
+  file.optional("timing.peer_timeout_ms")
+      .must(
+          self_doubt(config) >= kLeastSelfDoubt,
+          fmt::format("come to at most {} with two heartbeats, arbiter.timeout_ms and any period, "
+                      "or a failover could stall clients for over 2 s",
+                      (kLongestTakeover - kTakeoverTakes - kLeastSelfDoubt).count()));
 }
 
 }  // namespace
+
+Duration self_doubt(const Config& config) {
+  const Duration period =
+      config.service.mode == Mode::kPeriodic ? config.checkpoint.period : Duration{};
+  const replica::Settings pair{.heartbeat = config.timing.heartbeat,
+                               .peer_timeout = config.timing.peer_timeout};
+  const Duration silence = std::max(pair.peer_timeout, pair.least_patience()) + 2 * pair.heartbeat;
+  return std::min<Duration>(
+      kLongestTakeover - kTakeoverTakes - config.arbiter.timeout - period - silence,
+      replica::kLongestSelfDoubt);
+}
 
 Config parse_config(const Source& machine, const std::optional<Source>& service, Config defaults) {
   Document file(machine);

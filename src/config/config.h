@@ -203,8 +203,9 @@ struct Checkpoint {
   Duration spacing = replica::kDefaultCheckpointSpacing;
   Duration period = 2ms;
   // `scan` needs no CAP_PERFMON, and `compare` no Linux 6.7. They gain nothing else: with `scan`
-  // the main load's p99 was 40 to 48 ms, where the log now gives 0.3 to 0.4, and `compare` was not
-  // measured. `auto` falls back to them, so name one only to try it. journal/finding-dirty-pages.md
+  // the main load's p99 was 40 to 48 ms, where the log now gives 0.3 to 0.4, and `compare` takes
+  // three times the faults. `auto` falls back to them, so name one only to try it.
+  // journal/finding-dirty-pages.md
   Tracking tracking = Tracking::kAuto;
   // Has the server's stores that fault most note their own writes, which saves its core a fault for
   // each page: at 150,000 requests a second, p99 was 0.9 ms and not 10. It is off because a server
@@ -306,6 +307,10 @@ struct Source {
 // comes out empty, and only the machine's own sections are of use.
 Config parse_config(const Source& machine, const std::optional<Source>& service = {},
                     Config defaults = {});
+
+// How long a replica that seems sick itself waits before it puts its partner out: at most what the
+// timeouts leave of the time in which a takeover must come.
+Duration self_doubt(const Config& config);
 
 // Where a machine keeps what is to outlast a reboot.
 Path state_folder();

@@ -6,7 +6,6 @@
 
 #include "base/test_support.h"
 #include "config/text_file.h"
-#include "support/known_bug.h"
 
 namespace abreast::config {
 namespace {
@@ -89,7 +88,18 @@ TEST(Config, TheFastProfileGivesDefaultsThatKeysOverride) {
 
 TEST(Config, APeersTimeoutMustLeaveTimeForSelfDoubt) {
   const std::string text = with("[timing]\npeer_timeout_ms = 700");
-  support::known_bug(606, [&] { EXPECT_THROW(parse_config({text, "/etc/a.toml"}), Error); });
+  EXPECT_THROW(parse_config({text, "/etc/a.toml"}), Error);
+}
+
+TEST(Config, SelfDoubtGetsWhatTheTimeoutsLeave) {
+  const auto doubt_with = [](const std::string& line) {
+    return self_doubt(parse_config({with("[timing]\n" + line), "/etc/a.toml"}));
+  };
+  EXPECT_EQ(doubt_with(""), 600ms);
+  EXPECT_EQ(doubt_with("peer_timeout_ms = 400"), 600ms);
+  EXPECT_EQ(doubt_with("peer_timeout_ms = 640"), 360ms);
+  EXPECT_THROW(doubt_with("peer_timeout_ms = 641"), Error);
+  EXPECT_THROW(doubt_with("peer_timeout_ms = 600\nheartbeat_ms = 50"), Error);
 }
 
 TEST(Config, StorageIsOnOnlyWithOneKey) {

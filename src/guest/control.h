@@ -19,7 +19,7 @@
 #include "guest/store_patches.h"
 #include "protocol/checkpoint/page.h"
 #include "protocol/wire/destination.h"
-#include "protocol/wire/file_question.h"
+#include "protocol/wire/guest_records.h"
 
 namespace abreast::guest {
 
@@ -327,6 +327,10 @@ struct Control {
   std::atomic<uint32_t> log_writer_asleep;  // a futex, like Core::asleep
   ChanceSites chance_sites;
   std::array<SweptPages, kMaxCores + 1> swept;
+  // The pages of a ProtectionQueue are then unmapped instead: see io/dirty/write_protection.h.
+  uint32_t can_unmap;            // from the guest, before it first parks
+  std::atomic<uint32_t> unmaps;  // from the host
+  wire::Digests digests;         // from the guest, before it parks
 };
 
 }  // namespace abreast::guest

@@ -22,6 +22,7 @@
 #include "guest/filesystem/aliases.h"
 #include "guest/filesystem/claims.h"
 #include "guest/filesystem/disk/backups_disk.h"
+#include "guest/filesystem/disk/disk_locks.h"
 #include "guest/filesystem/disk/disk_origin.h"
 #include "guest/filesystem/disk/rescue.h"
 #include "guest/filesystem/file_mappings.h"
@@ -99,6 +100,7 @@ void check_files() {
   }
   succession::publish();
   DiskOrigin::check_open_files();
+  disk_locks::follow_image();
 }
 
 void prepare_files_for_cut() {
@@ -118,7 +120,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start(int, char**
   machine().started_at_ns = real_time_ns();
   machine().answer_twin = backups_disk::give_answer;
   give_way_to_wrappers();
-  move_into_image(make_fit_for_any_machine);
+  move_into_image(make_fit_for_any_machine, environment);
   start_gauges();
   start_identity();
   take_fingerprint();

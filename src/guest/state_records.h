@@ -32,6 +32,9 @@ enum class Tag : uint16_t {
   kFileData = 13,
   kKeptMemory = 14,
   kHolder = 15,
+  kKeptFiles = 16,
+  kKeptContents = 17,
+  kKeptPages = 18,
 };
 
 struct Header {
@@ -220,6 +223,26 @@ struct KeptMemory {
   int64_t offset = 0;
   uint64_t address = 0;
   uint64_t bytes = 0;
+};
+
+// Addresses that the host has left in the new image, and in which files have their pieces.
+struct KeptFiles {
+  static constexpr Tag kTag = Tag::kKeptFiles;
+  uint64_t address = 0;
+  uint64_t bytes = 0;
+};
+
+// These two follow a file's name. The tail is its pieces' addresses: see filesystem/contents.h.
+struct KeptContents {
+  static constexpr Tag kTag = Tag::kKeptContents;
+  uint64_t size = 0;
+};
+
+struct KeptPages {
+  static constexpr Tag kTag = Tag::kKeptPages;
+  uint64_t from = 0;
+  uint64_t to = 0;
+  uint64_t are_written = 0;  // or else only allocated
 };
 
 // Ends an object. For kStore, the tail is its name.

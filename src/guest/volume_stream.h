@@ -27,7 +27,7 @@ struct VolumeRecord {
     kEnd,
     kClaim,  // of a path that has come, which has been the server's since `offset`: see claims.h
     kRoom,   // first of all. 64 bits each: the limits on bytes and names, and the last inode
-    kState,  // at a deploy, before any file. The bytes are a block of state_records.h's
+    kState,  // before any file, or of the latest. The bytes are a block of state_records.h's
   };
 
   // A kName or kHardLink whose path would be too long has only its name, and its folder's inode

@@ -1,6 +1,7 @@
 # Programs that run as guests, where no sanitizer can.
 set(programs coherence_checks small_differences lock_checks process_checks sqlite_checks memory_checks memory_server
-    clock_server cloned_program debian_linux older_linux signal_checks thread_checks threaded_server
+    clock_server cloned_program debian_linux older_linux linux_without_scan
+    signal_checks thread_checks threaded_server
     file_checks file_server library_checks page_writer racing_server register_checks sharing_server
     drawing_server scattering_server
     sample_dialler sample_server posix_checks storing_server static_program patching_server waiting_checks
@@ -18,7 +19,7 @@ target_link_libraries(storing_server PRIVATE PkgConfig::SYSTEMD)
 target_link_options(static_program PRIVATE -static)
 set_target_properties(library_checks PROPERTIES ENABLE_EXPORTS ON)
 
-set(modules cloned_plugin lazy_plugin namesake_plugin shifted_clock stack_plugin wrapper_plugin)
+set(modules cloned_plugin lazy_plugin namesake_plugin sealing_plugin shifted_clock stack_plugin wrapper_plugin)
 foreach(module ${modules})
   add_library(${module} MODULE ${module}.cc)
   target_compile_options(${module} PRIVATE -fno-sanitize=all)
@@ -60,6 +61,7 @@ foreach(program guest_cost tracking_cost)
 endforeach()
 
 target_link_options(stack_plugin PRIVATE LINKER:-z,execstack)
+target_link_options(sealing_plugin PRIVATE LINKER:-z,now)
 
 add_executable(race_cost race_cost.cc)
 set_target_properties(race_cost PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -24,7 +24,10 @@ std::vector<Client> crowd(Driver& guest, uint32_t first, uint32_t count, Act act
       act(client);
     }
   }
-  guest.run();
+  // On a slow host the server is preempted, and needs further batches to finish with them.
+  do {
+    guest.run();
+  } while (guest.wants_a_batch());
   return clients;
 }
 

@@ -361,6 +361,17 @@ TEST_F(Dial, AUserTimeoutCountsFromTheFinAndNotFromTheSilenceBeforeIt) {
   EXPECT_EQ(wait(4s), "ETIMEDOUT");
 }
 
+TEST_F(Dial, AUserTimeoutWaitsForAnAckThatABacklogMayHoldButNotForEver) {  // bug 934
+  call("patience 2000");
+  establish();
+  call("write 0 PAY");
+  int seconds = 0;
+  for (; seconds < 300 && guest.run(wire::Batch::kBacklog).closed.empty(); ++seconds)
+    guest.skip(1s);
+  EXPECT_GT(seconds, 100);
+  EXPECT_LT(seconds, 300);
+}
+
 TEST_F(Dial, LingeringWaitsForTheLastAckButNoLongerThanItsTime) {
   for (bool acknowledged : {true, false}) {
     for (const char* line : {"socket", "linger 3"}) call(line);

@@ -149,7 +149,7 @@ std::string Driver::run_to_exit() {
     Time deadline = Clock::now() + kPatience;
     do {
       wait(10s);
-    } while (next_timer_ns_ <= now_ns_ && Clock::now() < deadline);
+    } while (wants_a_batch() && Clock::now() < deadline);
   } catch (const Error&) {
     return process_.exit_reason().value_or("");
   }

@@ -77,6 +77,7 @@ class Driver {
   int64_t now_ns() const { return now_ns_; }
   int64_t next_timer_ns() const { return next_timer_ns_; }
   uint64_t last_batch() const { return batch_; }
+  bool wants_a_batch() const { return next_timer_ns_ <= now_ns_; }
   int runaway_threads() const { return runaway_threads_; }
   bool has_inner_waits() const { return has_inner_waits_; }
   bool has_paused_call() const { return has_paused_call_; }

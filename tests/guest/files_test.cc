@@ -797,6 +797,14 @@ class Paired : public Files {
     session_->guest.set_file_answer({.has_backup = 1});
   }
 
+  void start_without_memory_for_cards() {
+    put("disk/cards", "old");
+    fs::resize_file(folder_ / "disk/cards", 100 << 20);
+    auto options = short_of_room();
+    options.limits[Limit::kMemory] = 64;
+    start(options);
+  }
+
   // The backup's disk has its own file of that name. Gives the server's answer, if any comes.
   std::string open(const std::string& name, const std::string& backups, int batches = 1000) {
     put("backups/" + name, backups);
@@ -873,8 +881,7 @@ TEST_F(Paired, OneThatItHasJustVouchedForIsNotAskedForAgain) {
 }
 
 TEST_F(Paired, OneThatNeitherItNorTheImageCanHaveIsOpenedOnlyOnceTheBackupHasLeft) {
-  put("disk/cards", "old" + kTooMuchToSpare);
-  start(short_of_room());
+  start_without_memory_for_cards();
   EXPECT_EQ(open("cards", "new"), "");
   EXPECT_THAT(twin_.process().unlike_twin(), Optional(HasSubstr("/cards")));
   session_->guest.set_file_answer({});
@@ -897,6 +904,7 @@ TEST_F(Paired, NorDoesTheServerWaitForEverForABackupThatCannotLeave) {
   put("disk/cards", "old" + kTooMuchToSpare);
   start(short_of_room());
   EXPECT_EQ(open("cards", "new", 1900), "ok\n");
+  EXPECT_EQ(twin_.process().unlike_twin(), std::nullopt) << "A copy fits, so it need not leave.";
 }
 
 TEST_F(Paired, SuchABackupCanReadTheFileIfItTakesOver) {
@@ -908,11 +916,7 @@ TEST_F(Paired, SuchABackupCanReadTheFileIfItTakesOver) {
 }
 
 TEST_F(Paired, OrElseTheOpenIsRefusedIfThereIsNoMemoryForACopy) {
-  put("disk/cards", "old");
-  fs::resize_file(folder_ / "disk/cards", 100 << 20);
-  auto options = short_of_room();
-  options.limits[Limit::kMemory] = 64;
-  start(options);
+  start_without_memory_for_cards();
   EXPECT_EQ(open("cards", "new", 1900), "ENOMEM\n");
   EXPECT_THAT(session_->guest.log(), HasSubstr("can't leave lacks the file"));
 }

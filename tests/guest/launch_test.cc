@@ -48,25 +48,6 @@ TEST(Launch, SaysHowToLinkAGoProgramWithLibc) {
               testing::ThrowsMessage<Error>(HasSubstr("CGO_ENABLED=1")));
 }
 
-TEST(Launch, RefusesGoWhereTheVdsoIsSealed) {
-  constexpr long kMseal = 462;
-  if (syscall(kMseal, 0, 0, 0) != 0) GTEST_SKIP() << "This kernel seals nothing.";
-  auto seal_and_open = [] {
-    // It can be sealed only as a whole, and its size depends on the kernel.
-    for (size_t pages = 1; syscall(kMseal, getauxval(AT_SYSINFO_EHDR), pages * 4096, 0) != 0;)
-      if (++pages > 16) _exit(2);
-    if (advice_on_vdso().empty()) _exit(3);  // bug 742
-    open_program("env");
-    try {
-      open_program("etcd");
-    } catch (const Error& error) {
-      std::fputs(error.what(), stderr);
-    }
-    _exit(0);
-  };
-  EXPECT_EXIT(seal_and_open(), testing::ExitedWithCode(0), "written in Go");
-}
-
 TEST(Launch, FindsABareNameAndGivesOnlyTheConfiguredEnvironment) {
   auto options = sample_options();
   options.command = {"env"};

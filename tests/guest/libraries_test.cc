@@ -88,6 +88,16 @@ TEST_P(WithPlugins, ChecksPassAsTheyDoOnLinux) {
   EXPECT_EQ(guest.log(), "all is well\n");
 }
 
+TEST_F(WithPlugins, ALibraryGetsTheServicesClocksWhereTheVdsoIsSealed) {  // bug 742
+  constexpr long kMseal = 462;
+  if (syscall(kMseal, 0, 0, 0) != 0) GTEST_SKIP() << "This kernel seals nothing.";
+  auto options = options_for({"library_checks", "vdso"});
+  options.environment = {"LD_PRELOAD=" + std::string(folder_.path()) + "/libsealing_plugin.so"};
+  Driver guest(options);
+  EXPECT_EQ(guest.run_to_exit(), "exited with status 0");
+  EXPECT_EQ(guest.log(), "all is well\n");
+}
+
 TEST_F(WithPlugins, OneThatChoosesRoutinesForOthersMayUseAnyFeature) {
   auto options = sample_options();
   options.environment = {"LD_PRELOAD=" + std::string(folder_.path()) + "/libcloned_plugin.so"};

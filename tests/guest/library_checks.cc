@@ -1,6 +1,7 @@
 // How the loader binds a server's names. Each check passes on Linux, and must under the runtime.
 // The plugins are in the working folder.
 #include <dlfcn.h>
+#include <sys/auxv.h>
 
 #include <cstdlib>
 #include <ctime>
@@ -36,6 +37,10 @@ void check_vdso() {
   ABREAST_CHECK(read_clock(CLOCK_MONOTONIC, &theirs) == 0);
   clock_gettime(CLOCK_MONOTONIC, &after);
   ABREAST_CHECK(before.tv_sec <= theirs.tv_sec && theirs.tv_sec <= after.tv_sec);
+  // As Go does.
+  const auto* header = reinterpret_cast<const char*>(getauxval(AT_SYSINFO_EHDR));
+  ABREAST_CHECK(std::string_view(header, SELFMAG) == ELFMAG);
+  ABREAST_CHECK(reinterpret_cast<uintptr_t>(read_clock) - getauxval(AT_SYSINFO_EHDR) < 16 << 10);
   const time_t libcs = load<time_t(time_t*)>("libc.so.6", "time")(nullptr);
   ABREAST_CHECK(std::abs(time(nullptr) - libcs) < 100);
 }

@@ -66,6 +66,10 @@ TEST_F(Names, ATakeoverRepeatsAQueryUntilItIsAnswered) {
   EXPECT_TRUE(twin.wait(2s).packets.empty());
 }
 
+TEST_F(Names, AQueryIsRepeatedAfterASwitchover) {  // bug 926
+  EXPECT_EQ(guest.run(wire::Batch::kSwitchedOver).packets.at(0).payload, query.payload);
+}
+
 TEST_F(Names, AClosedPortSendsLibcToTheNextServerAtOnce) {
   answer(guest, query, "");
   EXPECT_NE(guest.run().packets.at(0).segment.destination, query.segment.destination);

@@ -132,8 +132,11 @@ TEST_F(Redial, IsChallengedAndAnsweredOnlyOnceItHasRepeatedItsSyn) {
 TEST_F(Redial, WhoseResetDiedWithThePrimaryIsAnsweredAtOnce) {
   guest.run(kFailure);
   guest.wait(1s);
-  EXPECT_THAT(dial(again), ElementsAre(2));
+  dial(again);
+  ASSERT_TRUE(again.opened);
   again.next = again.next + 1;
+  again.acknowledge();
+  EXPECT_THAT(again.run().closed, ElementsAre(2));
   EXPECT_EQ(again.ask("hello"), "hello\n");
 }
 
@@ -147,8 +150,26 @@ TEST_F(Redial, ThatIsForgedAfterAFailureHasOneGuessAtTheClientsClock) {
 // The guest is told just what it is when the client's RST has died with the primary.
 TEST_F(Redial, ThatIsForgedByOneWhoKnowsTheClientsClockEndsNoConnection) {
   guest.run(kFailure);
-  const std::vector<wire::Incarnation> ended = dial(again);
-  support::known_bug(215, [&] { EXPECT_THAT(ended, IsEmpty()); });
+  EXPECT_THAT(dial(again), IsEmpty());
+  again.next = again.next + 1;
+  again.acknowledge(1);  // a guess
+  EXPECT_THAT(again.run().closed, IsEmpty());
+  EXPECT_EQ(old.ask("hello"), "hello\n");
+  old.acknowledge();
+  EXPECT_THAT(guest.wait(10min).closed, ElementsAre(3));
+}
+
+TEST_F(Redial, GoesOnIfTheOldConnectionEndsDuringItsHandshake) {
+  guest.run(kFailure);
+  dial(again);
+  old.send({}, wire::kRst);
+  const auto output = again.run();
+  EXPECT_THAT(output.closed, ElementsAre(2));
+  ASSERT_EQ(output.packets.size(), 1U);
+  EXPECT_TRUE(output.packets[0].segment.has(wire::kSyn));
+  EXPECT_EQ(output.packets[0].record.flags, 0);
+  again.next = again.next + 1;
+  EXPECT_EQ(again.ask("hello"), "hello\n");
 }
 
 // Downloads share one line, on which nothing but a full queue loses anything.

@@ -150,6 +150,18 @@ TEST(Threads, ThatWaitOnlyForTheirClientsCannotHaveHung) {
   EXPECT_TRUE(server.guest.has_inner_waits());
 }
 
+// Or a twin that works on would in the end look like one that has hung.
+TEST(Threads, ThatGoOnWakingEachOtherNeverHaveTheSameDigestAgain) {
+  Threaded server;
+  server.ask("hire");
+  std::set<uint64_t> digests;
+  for (int job = 0; job < 300; ++job) {
+    server.ask("order");
+    server.guest.run(Batch::kCut);
+    ASSERT_TRUE(digests.insert(server.guest.process().digests().waits).second);
+  }
+}
+
 TEST(Threads, ThatNothingCanWakeAreADeadlock) {
   auto runaways_after = [](std::vector<std::string> command, const std::string& first) {
     Driver guest(options_for(std::move(command)));

@@ -28,7 +28,8 @@ namespace {
 
 class Tracking : public testing::Test {
  protected:
-  Tracking() {
+  explicit Tracking(config::Tracking way = config::Tracking::kLog)
+      : image_(guest_, shadow_.bytes(), way) {
     run_until("mapped");
     append_pages(image_.restart([] {}), pages_);
     copy_pages();
@@ -55,6 +56,10 @@ class Tracking : public testing::Test {
     image_.take_all(pages_);
     EXPECT_EQ(image_.faults(), faults_before) << "the log did not overflow";
     copy_pages();
+    return pages_that_differ();
+  }
+
+  size_t pages_that_differ() {
     PageList existing;
     append_pages(image_.existing(), existing);
     return std::ranges::count_if(existing, [&](checkpoint::PageNumber page) {
@@ -66,7 +71,7 @@ class Tracking : public testing::Test {
   launch::Driver driver_{launch::options_for({"page_writer"})};
   launch::GuestProcess& guest_ = driver_.process();
   Mapping shadow_{guest::kImageBytes};
-  TrackedImage image_{guest_, shadow_.bytes(), config::Tracking::kLog};
+  TrackedImage image_;
   PageList pages_;
 };
 
@@ -118,7 +123,7 @@ TEST_F(Tracking, ACutWakesACoreThatSleepsOnAFewPages) {
 
 class Scrubbing : public Tracking {
  protected:
-  Scrubbing() {
+  explicit Scrubbing(config::Tracking way = config::Tracking::kLog) : Tracking(way) {
     run_until("wrote some");
     cut();
     settle();
@@ -214,6 +219,33 @@ TEST_F(Scrubbing, AWriteThatLeavesThePageProtectedIsFoundByComparison) {
     return !(missed = cut()).empty();
   });
   EXPECT_EQ(missed, PageList{page_});
+}
+
+class Unmapping : public Scrubbing {
+ protected:
+  Unmapping() : Scrubbing(config::Tracking::kCompare) {
+    run_until("wrote all");
+    cut();
+  }
+};
+
+TEST_F(Unmapping, LosesNoWriteWhenTheLogOverflows) {
+  EXPECT_EQ(pages_that_differ(), 0);
+  EXPECT_EQ(image_.scrub_counts().missed_pages, 0);
+}
+
+TEST_F(Unmapping, LeavesACutLittleToCompare) {  // bug 71
+  image_.protect_in_batch();
+  eventually([&] {
+    follow_for_a_moment();
+    return image_.backlog() < 500;
+  });
+  image_.take_all(pages_);
+  EXPECT_LT(pages_.size(), 1000);
+
+  poke(7);
+  cut();
+  EXPECT_EQ(image_.image().shadow_page(page_)[1], 7) << "A write took no fault.";
 }
 
 TEST(Scanning, ADeadGuestIsNotTakenToHaveWrittenNothing) {

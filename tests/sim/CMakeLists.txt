@@ -24,20 +24,27 @@ sim_test(sick_machines --sick --runs 2600)
 sim_test(deploys --set deploys=true --runs 1000)
 set(with_datagrams --set datagrams=true --set dialling_ports=10000)
 sim_test(datagrams ${with_datagrams} --runs 500)
+set(shared_datagrams ${with_datagrams} --set both_hear=true --set periodic=false --set weather=calm
+  --set duplicate_percent=0 --set "between_switchovers=300 ms")
+sim_test(shared_datagrams ${shared_datagrams} --runs 200)
 set(storms --set storms=true --set periodic=false --set fast_timing=false --set nondeterministic=true)
 sim_test(storms ${storms} --runs 600)
 set(logging --set stores=true --set logs_input=true --set periodic=false)
 sim_test(input_log ${logging} --runs 500)
 set(crashing --set crashing_requests=true --set stores=true --set "weather=overlapping faults")
 sim_test(crashing_requests ${crashing} --runs 100)
+set(killing ${crashing} --set kills_in_trials=true)
+sim_test(kills_in_trials ${killing} --runs 50)
 # Nothing else may leave a client waiting on one twin alone, or overwrite the twin.
 set(threaded --set weather=calm --set periodic=false --set nondeterministic=false
   --set dialling_ports=0)
 set(racing_writers ${threaded} --set writers=race)
-set(hanging_writer ${threaded} --set "writers=one hangs" --set drift_magnified=1
-  --set "between_switchovers=0 ms")
+set(twin_is_kept ${threaded} --set drift_magnified=1 --set "between_switchovers=0 ms")
+set(hanging_writer ${twin_is_kept} --set "writers=one hangs")
+set(hang_without_arbiter ${twin_is_kept} --set "writers=one hangs without the arbiter")
 sim_test(racing_writers ${racing_writers} --runs 300)
 sim_test(hanging_writer ${hanging_writer} --runs 300)
+sim_test(hang_without_arbiter ${hang_without_arbiter} --runs 300)
 sim_test(replays_exactly --runs 250 --twice)
 # It fails too if these don't reach each step of the controller's ladder, and each of its reasons.
 sim_test(overload --overload --runs 600)
@@ -65,7 +72,7 @@ set(bare_pair --set machines=2 --set stores=false --set pause_when_alone=false)
 sim_catches(early_input_fed "P6: . threw away the only state" --runs 3000 ${storms})
 sim_catches(early_release "P1: port [0-9]+ was sent (bytes|part of a connection)" --runs 1500)
 set(trio --set machines=3 --set "weather=single faults" --set pause_when_alone=false)
-sim_catches(alone_beside_a_spare "rule 20" --runs 1500 ${trio})
+sim_catches(alone_beside_a_spare "assertion: .: Rule 25" --runs 1500 ${trio})
 sim_catches(standby_never_summoned "rule 20" --runs 6000 ${trio})
 sim_catches(standby_never_rejoins "rule 20"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/spare_dies_in_pairing/2.script)
@@ -75,12 +82,12 @@ sim_catches(standby_awaits_its_backlog "recovery"
 sim_catches(standby_ends_beside_a_joiner "rule 21"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/stop_beside_cold_spare/1.script)
 sim_catches(old_primary_discards_its_guest "rule 21" --runs 1500 ${trio})
-sim_catches(deadline_not_awaited "rule 20" --runs 3000 ${trio})
+sim_catches(deadline_not_awaited "assertion: .: Rule 25" --runs 3000 ${trio})
 sim_catches(sick_standby_never_summoned "rule 20"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/sound_standby_called_sick/1.script)
 sim_catches(welcome_never_lapses "rule 20"
   --runs 100 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/winner_cannot_send_image/1.script)
-sim_catches(overtime_not_awaited "rule 20"
+sim_catches(overtime_not_awaited "assertion: .: Rule 25"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/winner_cannot_send_image/1.script)
 sim_catches(joiner_keeps_the_link "rule 20"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/faulty_joiner_beats_spare/longer.script)
@@ -108,6 +115,7 @@ sim_catches(question_can_reset "P3: a forgetful NAT" --runs 1500)
 sim_catches(small_write_split "split" --runs 1500)
 sim_catches(full_buffer_owes_answer "calm: the pair came apart" --runs 3000 ${racing_writers})
 sim_catches(room_goes_unnoticed "P3" --runs 3000 ${hanging_writer})
+sim_catches(doubt_overwrites "P3" --runs 3000 ${hang_without_arbiter})
 sim_catches(broken_path_ignored "P3" --runs 12000)
 sim_catches(reset_lost_at_failover "reset: " --runs 6000)
 sim_catches(takeover_keeps_primarys_output "P[12]" --runs 6000)
@@ -116,7 +124,7 @@ sim_catches(torn_checkpoint "P1" --runs 1500)
 sim_catches(lost_page "image" --runs 1500)
 sim_catches(backup_page_kept "image" --runs 1500)
 sim_catches(version_before_lines "image" --runs 9000)
-sim_catches(stale_spare_believed "image" --runs 9000)
+sim_catches(stale_spare_believed "image" --runs 1000 --script ${aims}/spare_oversleeps.script)
 sim_catches(leftovers_forgotten "image" --runs 9000)
 sim_catches(standbys_changes_ignored "image"
   --runs 3000 --script ${aims}/standby_rejoins.script)
@@ -144,10 +152,12 @@ sim_catches(restarted_arbiter_believed "P5: . went on from an old record, though
   --runs 3000 --script ${aims}/nobody_is_left_to_tell.script)
 sim_catches(late_disk_not_awaited "P7: . serves from a disk that is too old"
   --runs 3000 --script ${aims}/old_disk_boots_first.script)
+sim_catches(sole_disk_unnoted "P7: ..s sole disk could lose unseen" --runs 500 --set stores=true)
 sim_catches(rollback_skipped "P[1-4]" --runs 500 --set deploys=true)
 sim_catches(signal_confirmed_while_pairing "signal" --runs 10000 --set deploys=true --set machines=3
   --set stores=false)
 sim_catches(old_build_runs_new_image "deploy: ..s guest ran on the image" --runs 500 --set deploys=true)
+sim_catches(spare_not_awaited "deploy: the warm spare lacks" --runs 500 --set deploys=true --set machines=3)
 sim_catches(sync_skipped "P7" --runs 500 --set stores=true)
 sim_catches(log_sync_skipped "P7: port" --runs 500 ${logging})
 sim_catches(primarys_log_not_awaited "P7: port" --runs 500 ${logging})
@@ -156,7 +166,9 @@ sim_catches(replay_not_compared "P[12]" --runs 5000 --script ${aims}/blackouts_w
 sim_catches(draws_not_logged "recovery" --runs 5000 --script ${aims}/blackouts_with_the_log.script
   --set reports_draws=true)
 sim_catches(whole_turn_convicted "P3: session [0-9]+ was reset" --runs 3000 ${crashing})
+sim_catches(kill_counts_as_crash "P3: session [0-9]+ was reset" --runs 1000 ${killing})
 sim_catches(every_crash_counts_against_state "rule 26" --runs 1000 ${crashing})
+sim_catches(datagram_relayed "P2: datagram [0-9]+ arrived twice" --runs 3000 ${shared_datagrams})
 sim_catches(datagram_not_compared "P1: a datagram" --runs 500 ${with_datagrams})
 sim_catches(datagram_sent_again "P2: the datagram of request [0-9]+ left twice" --runs 6000 ${with_datagrams})
 sim_catches(newest_manifest_given "P7" --runs 1500 --set stores=true --set periodic=false)
@@ -180,6 +192,8 @@ sim_catches(dying_primary_copied "(P3: session [0-9]+ was reset|P6: a single fau
 sim_catches(failing_twin_protects "protected: the disk" --runs 30000 --sick)
 sim_catches(blocked_primary_stays "sick" --runs 30000 --sick)
 sim_catches(held_up_backup_dropped "sick: a backup was dropped" --runs 30000 --sick)
+sim_catches(hiccup_not_borne "sick: a primary was replaced" --runs 3000 ${bare_pair}
+  --set "weather=single faults" --set "ailment=a pause" --set "sickness.stopped=150 ms")
 sim_catches(starved_copier_blames_link "(blame|P6: a single fault lost)"
   --runs 60000 --sick ${bare_pair})
 sim_catches(bad_card_blames_link "P6: a single fault lost" --runs 60000 --sick ${bare_pair})

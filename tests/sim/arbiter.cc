@@ -229,8 +229,12 @@ std::vector<std::string> Arbiter::notices_of(const Cluster& cluster) {
 }
 
 store::Position Arbiter::position_posted_by(const Host& host) const {
-  const auto notice = replica::decode_saved_notice(cluster_.states.back().saved.at(host.index()));
-  return notice ? notice->position : store::Position{};
+  store::Position furthest;
+  for (const std::string& text : cluster_.states.back().saved) {
+    const auto notice = replica::decode_saved_notice(text);
+    if (notice && notice->machine == host.name()) furthest = std::max(furthest, notice->position);
+  }
+  return furthest;
 }
 
 // `known` is what the writer had been told when it sent this.
@@ -259,7 +263,8 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told&
   states.push_back(State(states.back()));
   states.back().text = request.next;
   ++states.back().version;
-  if (!request.saved.empty()) states.back().saved.at(host.index()) = request.saved;
+  if (std::string& saved = states.back().saved.at(host.index()); request.replaces_saved(saved))
+    saved = request.saved;
   if (request.most_tally) ++states.back().tallies.at(host.index());
   if (changed) {
     latest_ = request.next;
@@ -279,8 +284,7 @@ void Arbiter::judge_recovery(const Host& host, const ArbiterRequest& request) {
                    "P5: {} went on from an old record, though its disk knew better", host.name());
     judge_stale_write(host, request);
   } else if (!host.disk().was_intact_when_loaded()) {
-    world_.require(restarts_ + splits_ > 0, "P7: {} serves from a disk that is too old",
-                   host.name());
+    world_.require(may_have_forgotten(), "P7: {} serves from a disk that is too old", host.name());
     excuse("runs in which a disk and the arbiter both forgot, and no evidence was left");
   }
 }

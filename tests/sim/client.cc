@@ -282,7 +282,7 @@ void Client::add_request() {
                        ? random_.one_of({Kind::kMaybeClose, Kind::kMaybeReset})
                        : random_.one_of({Kind::kClose, Kind::kReset});
     // A twin's reset is no answer, and so shows no hang.
-    if (world_.scenario.writers == Writers::kOneHangs) request.kind = Kind::kClose;
+    if (world_.scenario.writers >= Writers::kOneHangs) request.kind = Kind::kClose;
     may_be_reset_ = request.kind == Kind::kReset || request.kind == Kind::kMaybeReset;
   }
   // It repeats the first on its next connection. A third would have its address barred.

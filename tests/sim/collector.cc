@@ -43,6 +43,8 @@ bool Collector::on_frame(const Host& sender, const wire::Frame& frame) {
 
   std::swap(datagram->source, datagram->destination);
   std::swap(datagram->source_port, datagram->destination_port);
+  const Advice numbered{.request_id = answers_++};
+  datagram->payload = bytes_of(numbered);
   Buffer answer;
   wire::append_frame(answer, {world_.network->announced_mac(), kIssuerMac, wire::kEtherTypeIpv4,
                               wire::make_udp_packet(*datagram)});

@@ -17,7 +17,8 @@ class Collector {
   explicit Collector(World& world) : world_(world) {}
 
   void on_made(const Host& host, const Advice& advice);
-  // Says whether it was a datagram. Each is answered.
+  // Says whether it was a datagram. Each is answered by a numbered one, which no guest may get
+  // twice.
   bool on_frame(const Host& sender, const wire::Frame& frame);
   // Call it once nothing is held.
   void check_none_is_missing();
@@ -26,6 +27,7 @@ class Collector {
   World& world_;
   std::map<uint16_t, Time> made_at_;  // by the primary, for each request
   std::set<uint16_t> seen_;
+  uint16_t answers_ = 0;
   // Since when the same machine has released them, and so has known the way.
   Time flowing_since_ = kNever;
 };

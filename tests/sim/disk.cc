@@ -1,6 +1,7 @@
 #include "sim/disk.h"
 
 #include "protocol/store/survey.h"
+#include "sim/arbiter.h"
 #include "sim/host.h"
 
 namespace abreast::sim {
@@ -108,12 +109,20 @@ void Disk::note_synced(const store::Position& position) {
   if (synced == later.rend()) return;
   contents_.synced = synced->image;
   contents_.synced_at = position;
+  const store::Position posted = world_.arbiter->position_posted_by(host_);
+  since_posted_.erase(since_posted_.begin(), since_posted_.lower_bound(posted));
+  since_posted_[position] = synced->image;
   later.erase(later.begin(), synced.base());
   is_intact_ = true;
   if (world_.random.percent(kAuditedPercent)) audit();
   if (world_.now() < next_copy_at_) return;
   next_copy_at_ = world_.now() + kCopyEvery;
   copies_.push_back(contents_);
+}
+
+const GuestMemory* Disk::posted_image() const {
+  const auto found = since_posted_.find(world_.arbiter->position_posted_by(host_));
+  return found == since_posted_.end() ? nullptr : found->second.get();
 }
 
 // The oracle goes by `synced`. This shows that the files bear it out.

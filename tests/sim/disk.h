@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "protocol/store/memory_disk.h"
 #include "protocol/store/store.h"
@@ -32,6 +33,8 @@ class Disk final : store::Disk {
 
   // What it would bring back after a loss of power. Null if it has no checkpoint.
   const GuestMemory* synced_image() const { return contents_.synced.get(); }
+  // The checkpoint that the arbiter has last been told of, or null.
+  const GuestMemory* posted_image() const;
   const store::Position& synced_at() const { return contents_.synced_at; }
   // No fault has taken a synced checkpoint from it, or it has synced another since.
   bool is_intact() const { return is_intact_; }
@@ -77,6 +80,8 @@ class Disk final : store::Disk {
   Host& host_;
   Scheduler::Alarm& alarm_;
   Contents contents_;
+  // Those that have been synced, from the last that was posted on.
+  std::map<store::Position, std::shared_ptr<const GuestMemory>> since_posted_;
   LogDisk log_;
   std::vector<Contents> copies_;  // that an operator might put back
   Time next_copy_at_{};

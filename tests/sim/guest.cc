@@ -190,7 +190,7 @@ void Guest::take_packet(Bytes record) {
   });
   bool known = found != connections.end();
 
-  if (segment.is_datagram()) return world_.count("datagrams that a guest was given");
+  if (segment.is_datagram()) return take_datagram(segment.payload);
   if (segment.flags == wire::kTooBigFlags) {
     if (known && found->incarnation == header.incarnation) dirty(*found).tcp.take_too_big(segment);
     return;
@@ -280,6 +280,13 @@ void Guest::serve(Connection& connection) {
     const bool is_slow = connection.conversation.request.id % 2 == 0;
     dirty(memory_->exits_at) = habits_.now + (is_slow ? world_.scenario.crash_takes.value() : 0ms);
   }
+  // A third in one sender's turn would pass for a want of memory.
+  if (world_.scenario.kills_in_trials && books.entries != entries && world_.kills_in_trials < 2 &&
+      host_.status().note.starts_with("The server has died")) {
+    ++world_.kills_in_trials;
+    world_.count("guests killed from outside in a trial's turn");
+    host_.kill_guest();
+  }
   connection.awaits_room = world_.scenario.writers && connection.tcp.writable() == 0;
 }
 
@@ -304,6 +311,12 @@ bool Guest::wake_writer(Connection& connection) {
   world_.count("writers that hung");
   world_.trace("{} guest: the writer for port {} hangs", name_, connection.tuple.client_port);
   connection.has_hung = true;
+  if (world_.scenario.writers == Writers::kOneHangsWithoutArbiter) {
+    for (int& cuts : world_.arbiter_cuts) {
+      ++cuts;
+      world_.scheduler.after(850ms, [&cuts] { --cuts; });
+    }
+  }
   return false;
 }
 

@@ -1,6 +1,7 @@
 // A simulated guest process. It keeps the contract in protocol/wire/guest_records.h.
 #pragma once
 
+#include <bitset>
 #include <deque>
 
 #include "protocol/checkpoint/page.h"
@@ -11,6 +12,8 @@
 #include "sim/world.h"
 
 namespace abreast::sim {
+
+inline constexpr size_t kMaxAnswers = 512;
 
 // A guest's whole state. All zeros is a guest that has not begun.
 struct alignas(checkpoint::kPageBytes) GuestMemory {
@@ -41,6 +44,7 @@ struct alignas(checkpoint::kPageBytes) GuestMemory {
   Time exits_at;         // if it is not zero
   Books books;
   std::array<Connection, kMaxConnections> connections;
+  std::bitset<kMaxAnswers> answers_taken;  // of the Collector's, by their numbers
   // Written now and then for no reason, by one twin or by both.
   alignas(checkpoint::kPageBytes) std::array<uint8_t, 2 * checkpoint::kPageBytes> scratch;
 };
@@ -90,6 +94,7 @@ class Guest {
   Tcp::Opening opening();
   void send_advices();
   void send_datagrams();
+  void take_datagram(Bytes payload);
   Connection* dial(uint16_t issuer_port);
   void serve(Connection& connection);
   bool handles_fault() const;

@@ -29,6 +29,15 @@ void Guest::send_advices() {
   }
 }
 
+void Guest::take_datagram(Bytes payload) {
+  world_.count("datagrams that a guest was given");
+  const uint16_t number = Reader(payload).take<Advice>().value_or(Advice{}).request_id;
+  if (number >= kMaxAnswers || world_.scenario.duplicate_percent != 0) return;
+  world_.require(!memory_->answers_taken[number], "P2: datagram {} arrived twice at {}'s guest",
+                 number, name_);
+  dirty(memory_->answers_taken).set(number);
+}
+
 void Guest::send_datagrams() {
   GuestMemory& memory = *memory_;
   for (; memory.datagrams_sent < memory.books.advice_count; ++dirty(memory.datagrams_sent)) {

@@ -107,8 +107,9 @@ void Host::pause(Duration length, bool with_guest) {
 }
 
 // No simulated state crashes by itself.
-void Host::start_guest_on_files() {
+bool Host::start_guest_on_files() {
   world_.require(false, "rule 26: {} started the server anew, though its state was sound", name());
+  return true;
 }
 
 void Host::kill_guest(replica::Death death) {
@@ -269,9 +270,12 @@ void Host::read_guest() {
   }
 }
 
+bool Host::control_has_ended() const { return !process_->link || process_->control_has_ended; }
+
 Time Host::next_due(Lane lane) const {
   const Process& process = *process_;
-  if (!running() || !process.link || process.link_down) return kNever;
+  if (!running() || control_has_ended() || (process.link_down && lane != Lane::kControl))
+    return kNever;
   if (lane == Lane::kImage && !(process.copier && process.copier->has_link())) return kNever;
   return process.link->next_due(index_, lane);
 }
@@ -294,7 +298,8 @@ void Host::read_link() {
     while (next_due(lane) <= world_.now()) {
       Parcel parcel = process.link->take(index_, lane);
       if (parcel.ends_link) {
-        process.link_down = true;
+        process.control_has_ended = lane == Lane::kControl;
+        if (std::exchange(process.link_down, true)) continue;
         process.link->closed_on_primary |= !follows();
         process.node->on_link_down("it was closed");
       } else if (lane == Lane::kImage) {

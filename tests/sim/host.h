@@ -76,6 +76,7 @@ class Host final : public replica::Environment {
   }
   // SIGTERM. It starts again soon after it has ended.
   void stop();
+  bool is_spare() const { return running() && !process_->is_replica; }
   bool stopping() const { return running() && process_->stopping; }
   bool paused_for_switchover() const {
     return running() && process_->node->switchover().state() == replica::Switchover::State::kPaused;
@@ -85,7 +86,7 @@ class Host final : public replica::Environment {
   void deliver(Buffer frame);
 
   void start_guest() override;
-  void start_guest_on_files() override;
+  bool start_guest_on_files() override;
   replica::Fingerprint guest_fingerprint() override { return fingerprint_of(guest_release()); }
   void seed_guest() override;
   void resume_guest() override;
@@ -102,7 +103,7 @@ class Host final : public replica::Environment {
   bool frames_have_left() override { return !world_.random.percent(20); }
   void send_probe(Bytes frame) override;
   void hear_shared_mac(bool hears) override {
-    process_->hears_shared_mac = hears;
+    process_->hears_shared_mac = process_->is_replica = hears;
     process_->changed_role = true;
   }
   void dial(const std::string& address) override;
@@ -110,6 +111,7 @@ class Host final : public replica::Environment {
   void hang_up() override;
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
   uint64_t control_acknowledged() override;
+  bool control_has_ended() const override;
   void start_sending_image(uint64_t epoch) override;
   void throttle_resync(checkpoint::Throttle throttle) override;
   void prepare_cut() override;
@@ -133,6 +135,7 @@ class Host final : public replica::Environment {
   void start_feeding(uint64_t epoch) override;
   void pace_feed(checkpoint::FeedPace pace) override;
   replica::Warmth fed_spare() override;
+  std::optional<Buffer> take_spares_message() override;
   void open_store(uint64_t lineage, const std::vector<uint64_t>& ended) override {
     disk_.open(lineage, ended);
   }
@@ -180,6 +183,7 @@ class Host final : public replica::Environment {
   int64_t wall_clock_ns() override;
   replica::WallClock read_wall_clock() override { return wall_; }
   void log(const std::string& sentence) override;
+  void report_own_bug(const std::string& sentence) override;
   void fail(const std::string& sentence) override;
 
  private:
@@ -206,6 +210,7 @@ class Host final : public replica::Environment {
     bool hears_shared_mac = false;
     bool is_overhearing = false;  // as a backup, and so it has something to replay
     bool changed_role = false;
+    bool is_replica = false;
     uint64_t replayed = 0;
     bool dead = false;
     bool owes_word_of_switchover = false;  // to its guest
@@ -214,6 +219,7 @@ class Host final : public replica::Environment {
     replica::Release other_release;  // of the one that is prepared, or kept during its heir's trial
     replica::Work preparation;
     replica::Work trial_work;
+    Time deploy_asked_at{};
     uint64_t deploy_jobs = 0;  // only the last of these counts
     uint64_t accepted_release = 0;
     bool has_heir = false;
@@ -221,6 +227,7 @@ class Host final : public replica::Environment {
 
     std::shared_ptr<Link> link;
     bool link_down = false;
+    bool control_has_ended = false;
     uint64_t acknowledged = 0;
     std::optional<uint64_t> follows_in;  // an epoch
     Term term = kNoTerm;                 // in which it releases as a primary

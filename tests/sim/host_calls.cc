@@ -199,7 +199,7 @@ void Host::hang_up() {
   end_copier();
   if (process.tracker && !process.expects_warm_joiner && !settings_.stores)
     process.tracker->stop_tracking();
-  process.link_down = process.is_fed = false;
+  process.link_down = process.control_has_ended = process.is_fed = false;
   if (auto link = std::exchange(process.link, nullptr)) act([this, link] { link->close(index_); });
 }
 
@@ -425,6 +425,7 @@ replica::Warmth Host::fed_spare() {
 }
 
 void Host::send_to_spare(Lane lane, Parcel parcel) {
+  if (!process_->feed_link) return;
   act([this, link = process_->feed_link, lane, parcel = std::move(parcel)]() mutable {
     link->send(index_, lane, std::move(parcel));
   });
@@ -486,6 +487,10 @@ void Host::log(const std::string& sentence) {
   bool refused = sentence.ends_with("the backup was lost: it sent a message that made no sense.");
   world_.require(!refused || world_.oracle->switchovers() > 0,
                  "contract: {} refused a message of its backup's", name());
+}
+
+void Host::report_own_bug(const std::string& sentence) {
+  world_.require(false, "assertion: {}: {}", name(), sentence);
 }
 
 void Host::fail(const std::string& sentence) {

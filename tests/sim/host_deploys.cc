@@ -1,6 +1,7 @@
 // A simulated machine's replica::DeployPort.
 #include "sim/deploys.h"
 #include "sim/host.h"
+#include "sim/pair_rule.h"
 
 namespace abreast::sim {
 
@@ -16,6 +17,7 @@ void Host::work_later(Work& work, Duration takes, std::function<Work()> job) {
 
 void Host::prepare_next_guest(const replica::NextGuest& next) {
   process_->other_release = next.release;
+  if (next.is_heir) process_->deploy_asked_at = world_.now();
   work_later(process_->preparation, 60ms, [this, next]() -> Work {
     const bool has_files =
         next.is_heir || next.release.id == 0 || kept_releases_.contains(next.release.id) ||
@@ -25,6 +27,12 @@ void Host::prepare_next_guest(const replica::NextGuest& next) {
     return {Work::kDone};
   });
   world_.reached(next.is_heir ? Step::kDeployAsked : Step::kReleaseFetched, *this);
+}
+
+std::optional<Buffer> Host::take_spares_message() {
+  const std::shared_ptr<Link>& link = process_->feed_link;
+  if (!link || link->next_due(index_, Lane::kStream) > world_.now()) return std::nullopt;
+  return link->take(index_, Lane::kStream).bytes;
 }
 
 replica::Fingerprint Host::fingerprint_of(const replica::Release& release) {
@@ -57,6 +65,12 @@ replica::Legacy Host::legacy() {
 }
 
 void Host::pass_to_heir() {
+  const auto has_build = [&](const auto& host) {
+    return host->kept_releases_.contains(process_->other_release.id);
+  };
+  world_.require(!world_.pair_rule->spare_is_warm_since(process_->deploy_asked_at) ||
+                     std::ranges::count_if(world_.hosts, has_build) > 2,
+                 "deploy: the warm spare lacks the new build");
   world_.require(process_->guest->parked(), "contract: {} replaced a guest that ran", name());
   work_later(process_->trial_work, 20ms, [this] {
     if (process_->guest_killed) return Work{Work::kFailed, "The guest died."};

@@ -51,13 +51,6 @@ void Link::send(size_t from, Lane lane, Parcel parcel) {
 
 void Link::close(size_t from) {
   for (Lane lane : kLanes) send(from, lane, {.ends_link = true});
-  if (!world_.scenario.crash_takes) return;
-  // A real link ends its control lane first. Only a trial that is handed on depends on that.
-  const Time due = queues_[index(peer_of(from), Lane::kControl)].back().due;
-  for (Lane lane : kLanes) {
-    Time& ends_at = queues_[index(peer_of(from), lane)].back().due;
-    ends_at = std::max(ends_at, due + world_.scenario.link_delay);
-  }
 }
 
 void Link::lose_in_flight(size_t from) {

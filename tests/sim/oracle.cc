@@ -15,6 +15,8 @@ namespace abreast::sim {
 constexpr Duration kArbiterLeaseLasts = 750ms;
 constexpr Duration kPairingLeaseLasts = 250ms;
 constexpr Duration kLongestLease = 600ms;
+// What two disks had cleared may leave for as long as a lease from before the strike lasts.
+constexpr Duration kOutputOfTwoDisksHasLeftAfter = kLongestLease + 20ms;
 constexpr uint32_t kLongestStreamBytes = 1 << 19;
 constexpr Duration kOldestFreshStamp = 20ms;
 // Each change of primary may cost the link's delay, so dozens of switchovers are allowed more.
@@ -252,6 +254,8 @@ void Oracle::before_discarding_state(const Host& host) {
                  "rule 21: {} left the only copy to its primary, though a spare could join",
                  host.name());
   if ((is_with_primary || is_on_disk) && host.stopping()) return;
+  // The arbiter has lost its claim, which it never heard had won. It has only what it loaded.
+  if (is_on_disk && host.is_spare() && !world_.arbiter->has_latest_record()) return;
   // A joiner may have asked in vain just before a primary's last request put it in the record.
   bool is_last = (primary() == &host && partner() == nullptr) ||
                  (partner() == &host && primary() == nullptr && backup_knows_its_place_);
@@ -464,6 +468,13 @@ void Oracle::check_is_on_disks(wire::Incarnation incarnation, const Stream& stre
                  port);
   for (const auto& host : world_.hosts) {
     if (record_.disk_of(host->name()) == nullptr || !host->disk().is_intact()) continue;
+    if (record_.counts_only(host->name()) && !world_.arbiter->may_have_forgotten() &&
+        world_.now() > record_changed_at_ + kOutputOfTwoDisksHasLeftAfter) {
+      const GuestMemory* posted = host->disk().posted_image();
+      world_.require(
+          posted != nullptr && part_missing_from(*posted, incarnation, stream, segment) == nullptr,
+          "P7: {}'s sole disk could lose unseen what port {} was sent", host->name(), port);
+    }
     const GuestMemory* image = host->disk().synced_image();
     const char* part =
         image == nullptr ? "a segment" : part_missing_from(*image, incarnation, stream, segment);

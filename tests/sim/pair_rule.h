@@ -23,6 +23,7 @@ class PairRule {
 
   // The pair is protected, and has had time to learn that its spare is warm.
   bool spare_is_warm() const;
+  bool spare_is_warm_since(Time then) const { return warm_since_ <= then; }
   // The next fault is to wait for that. A network that seems full stops the feed, perhaps for good.
   bool awaits_spare() const;
   // No machine is about to be destroyed, or still down for that.

@@ -98,7 +98,9 @@ void Replays::on_given_to_guest(size_t host, Bytes packet) {
   auto span = world_.scenario.settings.shared_mac ? span_of(packet) : std::nullopt;
   if (!span) return;
   Machine& machine = machines_.at(host);
-  if (!machine.owed.empty() && is_new_since(*span, machine.took_over_at)) {
+  // A trial's RST goes ahead of all input, and may be just like one that its client has sent.
+  const bool may_be_sentence = span->resets && world_.scenario.crash_takes;
+  if (!machine.owed.empty() && !may_be_sentence && is_new_since(*span, machine.took_over_at)) {
     for (const Span& owed : std::exchange(machine.owed, {})) {
       world_.require(has_all(machine.given, owed),
                      "replay: port {} was heard, and its segment never reached the guest",

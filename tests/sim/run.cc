@@ -88,7 +88,7 @@ class Director {
       check_hearing();
       check_alarm();
       if (world_.result.failure || world_.no_evidence_was_left || state_is_lost()) return false;
-      if (only_uncompared_log_is_left()) return false;
+      if (only_uncompared_log_is_left() || only_unwitnessed_disk_is_left()) return false;
     }
     world_.trace("PHASE {}", what);
     return true;
@@ -199,6 +199,23 @@ class Director {
       return false;
     world_.history->judge(world_.oracle->last_ledger());
     world_.count("runs in which only a primary's log was left, and a draw was unseen");
+    return true;
+  }
+
+  // It waits for an operator, rightly only if the other disk that counts has really been lost.
+  bool only_unwitnessed_disk_is_left() {
+    const auto waits = [](const auto& host) {
+      return host->status().note.find("etcd was away as this one") != std::string::npos;
+    };
+    const auto has_lost_disk = [&](const auto& host) {
+      return world_.oracle->record().disk_of(host->name()) != nullptr && !host->disk().is_intact();
+    };
+    if (world_.scenario.weather != Weather::kOverlapping ||
+        std::ranges::none_of(world_.hosts, has_lost_disk) ||
+        std::ranges::none_of(world_.hosts, waits))
+      return false;
+    world_.history->judge(world_.oracle->last_ledger());
+    world_.count("runs in which only a disk was left that the arbiter had not heard from");
     return true;
   }
 

@@ -111,6 +111,7 @@ void Scenario::pin_the_rest(Script& script) {
   script.pin("writers", writers);
   if (script.choose("crashing_requests", false)) {
     crash_takes = script.choose<Duration>("crash_takes", 30 * batch_time);
+    kills_in_trials = script.choose("kills_in_trials", false);
     settings.restarts_server = true;
   }
   datagrams = script.choose("datagrams", false);

@@ -59,8 +59,9 @@ enum class Ailment {
 
 // Of a server with a thread for each connection, which sleeps while its send buffer is full.
 enum class Writers {
-  kRace,      // twins wake at different ACKs
-  kOneHangs,  // as it wakes, on the primary alone
+  kRace,                    // twins wake at different ACKs
+  kOneHangs,                // as it wakes, on the primary alone
+  kOneHangsWithoutArbiter,  // which neither replica then reaches for a while
 };
 
 inline constexpr std::array kWeatherNames = {"calm", "single faults", "overlapping faults",
@@ -71,7 +72,7 @@ inline constexpr std::array kStrainNames = {"a full network",    "one guest craw
 inline constexpr std::array kAilmentNames = {
     "a card fails",     "loss",    "bit errors", "a slow card", "a stutter",    "a crawl",
     "a starved copier", "a pause", "deafness",   "muteness",    "a failed disk"};
-inline constexpr std::array kWritersNames = {"race", "one hangs"};
+inline constexpr std::array kWritersNames = {"race", "one hangs", "one hangs without the arbiter"};
 inline const auto& names_of(Writers /*any*/) { return kWritersNames; }
 inline const auto& names_of(Weather /*any*/) { return kWeatherNames; }
 inline const auto& names_of(Strain /*any*/) { return kStrainNames; }
@@ -105,6 +106,7 @@ struct Scenario {
   std::optional<Writers> writers;  // only if a script asks for them
   // Likewise. Some requests crash the server, whose handler then runs for up to this long.
   std::optional<Duration> crash_takes;
+  bool kills_in_trials = false;  // from outside, just as the guest has done a harmless request
 
   // Delays are one way.
   Duration link_delay;

@@ -65,9 +65,13 @@ TEST(Scripted, APrimaryThatIsSixTimesSlowerGoesInTime) {
 }
 
 TEST(Scripted, ClientsFinishSoonAfterARunOfCrashes) {
-  const std::string failure = failure_of("client_backs_off_through_crashes",
-                                         "recovery: it was never so that the clients had finished");
-  support::known_bug(832, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("client_backs_off_through_crashes");
+}
+
+TEST(Scripted, ATrialEndsThoughSwitchoversAreAskedFor) { expect_to_pass("switchover_in_trial"); }
+
+TEST(Scripted, ATrialIsHandedOnWhicheverLaneEndsFirst) {
+  expect_to_pass("lane_ends_before_last_words");
 }
 
 TEST(Scripted, OutputIsNotHeldForASecondBehindAVeryThinLink) { expect_to_pass("thin_link"); }
@@ -107,6 +111,11 @@ TEST(Scripted, AStandbyThatIsAskedToStopOutlivesAPrimaryThatDiedAsItPutItOut) {
 TEST(Scripted, AndOneThatDiesJustBeforeItWouldEnd) {
   const std::string failure = failure_of("primary_dies_as_standby_stops", kStateIsThrownAway);
   support::known_bug(410, [&] { EXPECT_EQ(failure, ""); });
+}
+
+TEST(Scripted, NorDoesAStandbyGiveUpAStuckGuestThatHasTheLastState) {
+  const std::string failure = failure_of("stuck_standby_beside_dead_primary", kStateIsThrownAway);
+  support::known_bug(842, [&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST(Scripted, AStandbyThatIsAskedToStopStaysUntilAColdSpareHasJoined) {
@@ -151,10 +160,7 @@ TEST(Scripted, AFounderThatNeverHeardOfItsClaimMayStartAgain) {
 
 TEST(Scripted, ALoneDeployOnAFailingDiskEnds) { expect_to_pass("deploy_on_failing_disk"); }
 
-TEST(Scripted, APrimaryGoesOnAfterItsJoinerHasLostItsDisk) {
-  const std::string failure = failure_of("joiners_disk_wiped", kStaysUnprotected);
-  support::known_bug(377, [&] { EXPECT_EQ(failure, ""); });
-}
+TEST(Scripted, APrimaryGoesOnAfterItsJoinerHasLostItsDisk) { expect_to_pass("joiners_disk_wiped"); }
 
 TEST(Scripted, APairOutlastsTheLossOfItsRecordWhileADiskIsStruck) {
   const std::string failure = failure_of("record_lost_as_disk_is_struck", kOutputIsHeld);
@@ -169,8 +175,7 @@ TEST(Scripted, ARestorationIsNotRepeatedAtAnotherArbiter) {
 }
 
 TEST(Scripted, AnOldPrimaryRejoinsAfterARollbackInItsSwitchover) {
-  const std::string failure = failure_of("rollback_in_switchover", kStaysUnprotected);
-  support::known_bug(322, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("rollback_in_switchover");
 }
 
 TEST(Scripted, AJoinerThatMissedARestorationKnowsItsOwnPair) {
@@ -194,8 +199,7 @@ TEST(Scripted, AStandbyThatDistrustsTheRecordKeepsItsState) {
 }
 
 TEST(Scripted, AStandbyThatDistrustsTheRecordRejoinsWithoutARestart) {
-  const std::string failure = failure_of("distrustful_standby", kStaysUnprotected);
-  support::known_bug(250, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("distrustful_standby");
 }
 
 TEST(Scripted, TheEndOfAnOverloadPassesForNoStuckGuest) {
@@ -226,9 +230,7 @@ TEST(Scripted, NoCheckFailsWhereNoPromiseIsBroken) {
 }
 
 TEST(Scripted, ASoleDiskThatWasPutBackDoesNotServeThoughAWriteToEtcdWasDelayed) {
-  const std::string failure =
-      failure_of("copy_reaches_last_touch", "P7: . serves from a disk that is too old");
-  support::known_bug(211, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("copy_reaches_last_touch");
 }
 
 TEST(Scripted, ALateAnswerWithALaterRecordExposesARollback) { expect_to_pass("late_answer"); }
@@ -308,10 +310,7 @@ TEST(Scripted, ANewBackupTakesNoOfferOfWindowBack) {
   support::known_bug(217, [&] { EXPECT_EQ(failure, ""); });
 }
 
-TEST(Scripted, NorDoesTheSegmentAfterARepeatedSynAck) {
-  const std::string failure = failure_of("window_rounded_back", kWindowIsTakenBack);
-  support::known_bug(472, [&] { EXPECT_EQ(failure, ""); });
-}
+TEST(Scripted, NorDoesTheSegmentAfterARepeatedSynAck) { expect_to_pass("window_rounded_back"); }
 
 TEST(Scripted, ABackupMayStopThoughTheLastPingsWereLost) { expect_to_pass("stop_after_pings_end"); }
 

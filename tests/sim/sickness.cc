@@ -13,6 +13,7 @@ constexpr Duration kSettledAfter = 500ms;
 // It takes that long to find a primary that nothing hears.
 constexpr Duration kMuteGoesWithin = 1500ms;
 constexpr Duration kLongestBornePause = 300ms;
+constexpr Duration kHiccup = 150ms;
 constexpr Duration kStatusFollowsWithin = 100ms;
 constexpr Duration kArbiterIsHeldUpFor = 100ms;
 
@@ -111,11 +112,16 @@ void Sickness::afflict(int change) {
       world_.starved_copiers.at(index) += change;
       victim_->wake_by(world_.now());
       break;
-    case Ailment::kPause:
+    case Ailment::kPause: {
       if (change < 0) break;
-      victim_->pause(choose("stopped", random.between(50ms, kLongestBornePause)), false);
+      const Duration stopped = choose("stopped", random.between(50ms, kLongestBornePause));
+      const bool is_hiccup = stopped <= kHiccup &&
+                             world_.scenario.settings.peer_timeout >= replica::kDefaultPeerTimeout;
+      must_stay_primary_ = is_hiccup && victim_ == world_.oracle->primary();
+      victim_->pause(stopped, false);
       until_ = world_.now() + 1s;
       break;
+    }
     case Ailment::kDeaf:
       world_.deafened.at(index) += change;
       break;
@@ -148,6 +154,9 @@ void Sickness::end() {
   world_.require(!kept_backup_ || world_.pair_rule->has_destroyed() ||
                      world_.oracle->record().backup == kept_backup_,
                  "sick: a backup was dropped for a short pause, though its machine answered");
+  world_.require(!must_stay_primary_ || world_.pair_rule->has_destroyed() ||
+                     world_.oracle->primary() == victim_,
+                 "sick: a primary was replaced for a hiccup");
   afflict(-1);
   phase_ = Phase::kDead;
   until_ = world_.now() + 500ms;

@@ -34,6 +34,7 @@ class Sickness {
   Phase phase_;
   Time until_ = kNever;  // the phase's end
   Host* victim_ = nullptr;
+  bool must_stay_primary_ = false;
   bool passes_arp_ = false;                     // though its card has failed
   std::optional<replica::Member> kept_backup_;  // if the sickness must not cost it its place
 };

@@ -94,6 +94,7 @@ struct World {
   std::array<Time, kMaxMachines> twin_mended_at{};  // by a checkpoint, after its disk had failed it
   bool some_backup_was_unheard = false;
   bool some_writer_has_hung = false;
+  int kills_in_trials = 0;
   std::set<uint64_t> evicted_by_one_guest;  // from TIME_WAIT, since its twin had room
   int arbiter_troubles = 0;
   int slow_links = 0;

@@ -41,7 +41,9 @@ class EchoGuest {
   uint8_t runaway_threads = 0;  // no checkpoint copies them
   uint8_t deadlocks = 0;        // nor these
   bool has_inner_waits = false;
-  uint8_t may_hang_unseen = 0;
+  uint8_t may_hang_unseen = 0;  // with the next two, also its wire::Digests
+  uint64_t paths = 0;
+  uint64_t files = 0;
   bool has_paused_call = false;
   uint8_t setbacks = 0;  // until the next cut
   bool lacks_file = false;

@@ -58,6 +58,7 @@ std::vector<Body> sample_bodies() {
       Detour{{kClientMac}, Bytes(batch).subspan(sizeof(wire::Batch) + sizeof(wire::InPacket))},
       GuestLost{},
       CrashSuspects{},
+      Convictions{{{.client = {1}, .sequence = 2, .port = 3, .age_ms = 4}}},
       FeedOffer{record, {.hashes = {{"programs", {1}}}}},
       Ping{.next_hop = kClientMac, .by_backup = 1, .target = {1}, .token = 2},
       Knock{},

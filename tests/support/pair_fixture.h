@@ -7,6 +7,9 @@
 
 namespace abreast::support {
 
+// A silence is borne for this much longer than `peer_timeout`, since it may be a hiccup.
+inline constexpr Duration kGrace = 70ms;
+
 class PairFixture : public ::testing::Test {
  protected:
   explicit PairFixture(replica::Settings settings = {}) : pair(std::move(settings)) {}

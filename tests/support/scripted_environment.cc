@@ -109,6 +109,7 @@ void ScriptedEnvironment::write_to_guest(std::initializer_list<Bytes> record) {
 }
 
 void ScriptedEnvironment::send_frame(Bytes frame, uint32_t /*flow*/) {
+  frames_leave_at_ = std::max(frames_leave_at_, now_ + sending_takes);
   if (now_ + sending_takes >= speak_until_ || frames_lost) return;
   frames_out.emplace_back(frame.begin(), frame.end());
   play_gateway(wire::parse_frame(frame).value());

@@ -84,6 +84,9 @@ class ScriptedEnvironment : public replica::Environment {
   void ask_guest(const wire::FileQuestion& question) override {
     guest_->questions.push_back(question.number);
   }
+  wire::Digests guest_digests() override {
+    return {guest_->may_hang_unseen, guest_->paths, guest_->files};
+  }
   void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) override {
     guest_->cut_guard = {
         .runaway_threads = runaway_threads, .deadlocks = deadlocks, .batch = batch};
@@ -101,7 +104,7 @@ class ScriptedEnvironment : public replica::Environment {
   void send_to_mount(const wire::Segment& segment) override {
     to_mounts.emplace_back(segment).payload = {};
   }
-  bool frames_have_left() override { return !frames_held; }
+  bool frames_have_left() override { return !frames_held && now_ >= frames_leave_at_; }
   void send_probe(Bytes frame) override;
   void hear_shared_mac(bool /*hears*/) override {}
   void dial(const std::string& /*address*/) override { dialling_ = true; }
@@ -168,6 +171,7 @@ class ScriptedEnvironment : public replica::Environment {
   ScriptedArbiter& arbiter_;
   std::string kept_record_;
   Time now_;
+  Time frames_leave_at_ = Time::min();
   Time speak_until_ = Time::min();
   std::optional<EchoGuest> guest_;
   std::deque<std::pair<Time, Buffer>> slow_answers_;  // and when each arrives

@@ -177,9 +177,15 @@ class SlowEtcd(FaultTest):
         lab.wait_for("the obstacle", lambda now: now["obstacle"] == "backup_without_arbiter")
         etcd.round_trip_s = 0.2
         time.sleep(1.5)
-        status = lab.status()
-        with self.known_bug(70):
-            self.assertFalse(status["protected"])
+        self.assertFalse(lab.status()["protected"])
+
+    def test_a_backup_whose_answers_have_long_been_late_still_takes_over(self):
+        lab = self.start_lab(storage=None)
+        etcd = FarArbiter(lab, "b", round_trip_s=0.2)
+        time.sleep(1.5)
+        etcd.round_trip_s = 0.33
+        time.sleep(2)
+        self.assertEqual(lab.kill("a")["primary"], "b")
 
     def test_a_backup_whose_answers_all_come_late_is_no_protection(self):
         lab = self.start_lab()

@@ -117,8 +117,10 @@ class Archives(FaultTest):
     def test_going_back_resets_connections_and_repeats_no_entropy_even_through_a_power_cut(self):
         lab, client = self.start_counter()
         self.assertEqual(ask(client, "next(numbers)"), 1)
+        generators = "os.urandom(8)", "__import__('ssl').RAND_bytes(8)"
+        drawn = {ask(client, each) for each in generators}  # so that OpenSSL's is seeded in the archive
         self.save(lab, "a")
-        drawn = {ask(client, "os.urandom(8)")}
+        drawn |= {ask(client, each) for each in generators}
         self.assertEqual(ask(client, "next(numbers)"), 2)
         self.assert_refused(self.abreast(lab, "a", "restore", "--yes"), "is not lost")
         for cuts_power in (False, True):
@@ -132,8 +134,9 @@ class Archives(FaultTest):
                 ask(client, "next(numbers)")
             client = self.connect(lab, timeout_s=30)
             self.assertEqual(ask(client, "next(numbers)"), 2)
-            self.assertNotIn(random := ask(client, "os.urandom(8)"), drawn)
-            drawn.add(random)
+            for each in generators:
+                self.assertNotIn(random := ask(client, each), drawn)
+                drawn.add(random)
 
     def cut_power_once_claimed(self, lab):
         """Before the revived state has reached the disk, which is slow."""

@@ -7,15 +7,17 @@ import time
 import tomllib
 from pathlib import Path
 
+from lab import disks
 from lab.machines import write_toml
 from lab.single_faults import wait_steady
 from support import obliging
-from support.disks import break_disk, failing_writes, hung_disk, thin_disk
+from support.disks import break_disk, failing_writes, first_block, hung_disk, thin_disk
 from support.obliging import ask
 from test_input_log import COUNTER
 from test_power_cuts import PROTECTED_WITHIN_S, SERVES_WITHIN_S, PowerCutTest, is_left_out
 
 POOL_MIB = 96
+KINDS_OF_FILE = ("records/lab", "store/*.log", "store/*.inputs", "files/*/*")
 
 
 class BadDiskTest(PowerCutTest):
@@ -164,6 +166,10 @@ def truncate(file):
     os.truncate(file, min(file.stat().st_size // 2, 1 << 16))
 
 
+def has_verdict(status):
+    return status["serving"] or "This machine's" in (status["machines"]["a"] or {}).get("note", "")
+
+
 class StateFolder(BadDiskTest):
     """Each kind of file on one machine is spoilt in each way, while the power is off."""
 
@@ -203,12 +209,9 @@ class StateFolder(BadDiskTest):
         self.spoil_each_way("files/*/*")
 
     def test_beside_an_empty_disk_it_serves_all_that_was_told_or_names_its_flaw(self):
-        def has_verdict(status):
-            return status["serving"] or "This machine's" in (status["machines"]["a"] or {}).get("note", "")
-
         lab, count = self.start_counter(inject="stack", set="storage.log_unread_code=true")
         told = count()
-        for pattern in ("records/lab", "store/*.log", "store/*.inputs", "files/*/*"):
+        for pattern in KINDS_OF_FILE:
             for way in (garble, truncate, Path.unlink):
                 time.sleep(1)  # for a touch of the record, which says how far each disk has come
                 for words in ("kill all", "wipe b"):
@@ -225,3 +228,50 @@ class StateFolder(BadDiskTest):
                             (state / name).write_bytes(data)
                 lab.restart(PROTECTED_WITHIN_S)
                 self.assertEqual(count(), told := told + 1, (pattern, way.__name__))
+
+    def make_unreadable(self, lab, pattern):
+        with lab.disk("a") as state:
+            blocks = [*filter(None, map(first_block, state.glob(pattern)))]
+        self.assertTrue(blocks, pattern)
+        disks.fail_reads(lab.layout, "a", blocks)
+
+    def fail_each_kind(self, fail):
+        """`fail(lab, pattern)` is called with the power off, and gives a function that mends the disk."""
+        lab, count = self.start_counter(inject="stack", set="storage.log_unread_code=true")
+        told = count()
+        for pattern in KINDS_OF_FILE:
+            for other_is_wiped in (False, True):
+                lab.wait_for("the files", lambda _: [*lab.state_folder("a").glob(pattern)])
+                lab.run_on("a", ["sync", "--file-system", lab.layout.state_folder("a")])
+                time.sleep(1)  # for a touch of the record
+                lab.fault("kill all")
+                mend = fail(lab, pattern)
+                if other_is_wiped:
+                    lab.fault("wipe b")
+                lab.fault("restart")
+                is_settled = has_verdict if other_is_wiped else lambda now: now["serving"]
+                if lab.wait_for(f"a verdict on {pattern}", is_settled, SERVES_WITHIN_S)["serving"]:
+                    self.assertEqual(count(), told := told + 1, pattern)
+                lab.fault("kill all")
+                mend()
+                lab.restart(PROTECTED_WITHIN_S)
+                self.assertEqual(count(), told := told + 1, pattern)
+
+    def test_reads_that_fail(self):
+        def fail(lab, pattern):
+            self.make_unreadable(lab, pattern)
+            return lambda: disks.fail_reads(lab.layout, "a", [])
+
+        self.fail_each_kind(fail)
+
+    def test_syncs_that_fail(self):
+        """The store is written anyway, and the others once they are missing."""
+
+        def fail(lab, pattern):
+            with lab.disk("a") as state:
+                for file in [] if pattern.startswith("store") else state.glob(pattern):
+                    file.unlink()
+            lab.fault("fail-disk a")
+            return lambda: lab.fault("heal")
+
+        self.fail_each_kind(fail)

@@ -1,15 +1,20 @@
 """With storage, a request that crashes both servers costs only its own connection."""
 
 import contextlib
+import ctypes
 import select
+import socket
+import struct
 import time
 
 from lab import redis_server
+from lab.layout import CLIENT_ADDRESSES, FRONT, SERVICE_ADDRESS
 from support import obliging
 from support.faults import FaultTest
 from support.obliging import ask
 from test_redis import Connection
 
+SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RETURN = 26, 27, 6
 CRASH = b"os.abort()"
 DEADLOCK = b"next(numbers), threading.Event().wait()"
 SLOW_HANDLER = """
@@ -49,6 +54,11 @@ class Crashes(FaultTest):
         culprit = self.connect(lab, timeout_s=30, **where)
         culprit.sendall(request)
         self.assertRaises(ConnectionResetError, culprit.recv, 4096)
+
+    def slow_repeats(self, lab):
+        """Connections that are made from now on repeat nothing while the test lasts."""
+        route = ["ip", "route", "add", SERVICE_ADDRESS, "dev", FRONT, "rto_min", "100s"]
+        self.assert_succeeds(lab.run_on("clients", route))
 
     def test_redis_keeps_what_it_confirmed_though_its_handler_writes_a_report_first(self):
         lab = self.start_lab(guest=redis_server.command("--enable-debug-command", "yes"))
@@ -112,6 +122,67 @@ class Crashes(FaultTest):
         self.assert_is_reset(lab, b"")
         self.assertEqual(count(), 1)
 
+    def test_a_silent_culprit_is_sent_its_reset_again_when_the_pair_changes(self):
+        lab, count = self.start_counter()
+        lab.kill("backup")
+        self.assertEqual(count(), 1)
+        self.slow_repeats(lab)
+        culprit = self.connect(lab, timeout_s=20)
+        self.assertEqual(ask(culprit, "next(numbers)"), 2)
+        drop_all = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+        culprit.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop_all)))
+        culprit.sendall(CRASH)
+        lab.wait_for("the reset", lambda now: now.get("crashing_connections_total") and now.get("serving"), 20)
+        self.assertEqual((count(), count()), (3, 4))
+        culprit.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        lab.fault("restart")
+        lab.wait_protected(20)
+        lab.kill("backup")
+        self.assertRaises(ConnectionResetError, culprit.recv, 4096)
+
+    def test_a_dial_whose_handshake_crashes_the_server_is_refused(self):
+        issuer = (CLIENT_ADDRESSES[1], 9000)
+        lab, count = self.start_counter(set=[f'outbound.allow=["{issuer[0]}"]'])
+        with lab.inside("clients"):
+            self.enterContext(socket.create_server(issuer))
+        request = f"socket.socket().connect({issuer}), os.abort()"
+        self.assertEqual(ask(self.connect(lab, timeout_s=30), request), "ECONNREFUSED")
+        self.assertEqual(count(), 1)
+        self.assertEqual((lab.log("a") + lab.log("b")).count("has crashed the server twice"), 1)
+
+    def test_an_addresss_crashes_and_its_bar_follow_the_service_and_spare_its_open_connections(self):
+        lab, count = self.start_counter()
+        for number in (1, 2, 3):
+            self.assert_is_reset(lab, CRASH)
+            lab.wait_protected(20)
+            if number == 2:
+                self.assert_succeeds(lab.abreast(lab.status()["primary"], "switchover", "--yes"))
+                lab.wait_protected(20)
+        lab.kill("primary")
+        self.assertEqual(count(), 1)
+        self.assertRaises(TimeoutError, self.connect, lab, timeout_s=1.5)
+
+    def test_a_request_that_comes_while_the_server_is_down_need_not_be_repeated(self):
+        lab, count = self.start_counter()
+        culprit = self.connect(lab, timeout_s=30)
+        self.slow_repeats(lab)
+        bystander = self.connect(lab, timeout_s=30)
+        self.assertEqual(ask(bystander, "next(numbers)"), 1)
+        primary = lab.kill("backup")["primary"]
+        self.assertEqual(count(), 2)
+        culprit.sendall(CRASH)
+        lab.wait_for("the crash", lambda _: "so this replica steps down" in lab.log(primary))
+        self.assertEqual(ask(bystander, "next(numbers)"), 3)
+
+    def test_a_request_that_ends_the_server_at_one_of_its_limits_is_undone(self):
+        lab, count = self.start_counter(set=["guest.files_mib=8"])
+        for greed, refusal in [
+            ("bytearray(1 << 40)", "MemoryError"),
+            ("open('/tmp/large', 'wb').write(bytes(16 << 20))", "ENOSPC"),
+        ]:
+            self.assert_is_reset(lab, f"next(numbers), answer({greed!r}) == {refusal!r} and os._exit(1)".encode())
+        self.assertEqual(count(), 1)
+
     def test_the_search_ends_though_the_disk_of_the_machine_that_returns_is_full(self):
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)
@@ -140,6 +211,18 @@ class Crashes(FaultTest):
         ask(self.connect(lab), f"exec({CIRCLE!r}, globals())")
         self.assert_is_reset(lab, b"next(numbers), close_circle()")
         self.assertEqual(count(), 1)
+
+    def test_and_a_wait_that_nothing_will_end_though_another_thread_has_a_timer(self):
+        lab, _ = self.start_counter()
+        culprit, bystander = self.connect(lab), self.connect(lab)
+        ask(culprit, "threading.Timer(3600, int).start()")
+        culprit.sendall(DEADLOCK)
+        time.sleep(0.5)
+        bystander.sendall(b"next(numbers)")
+        answers = [bystander.recv(4096) for _ in select.select([bystander], [], [], 5)[0]]
+        self.assertIn(answers, ([], [b"1"]))
+        with self.known_bug(82):
+            self.assertEqual(answers, [b"1"])
 
     def test_a_wait_that_the_outside_can_end_is_no_deadlock(self):
         lab, count = self.start_counter()

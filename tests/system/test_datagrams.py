@@ -1,9 +1,11 @@
 """A datagram reaches the server at most once, and with its own bounds."""
 
+import os
 import socket
 
-from lab.layout import SERVICE_ADDRESS
+from lab.layout import FRONT, SERVICE_ADDRESS, port
 from support import SystemTest, obliging
+from support.capture import Capture
 from support.servers import Repeating
 from support.volumes import run
 
@@ -56,3 +58,25 @@ class Arrivals(SystemTest):
                 lab.wait_for("more datagrams", lambda _: self.server("len(got)") > before + 300)
                 lab.switch_over()
         self.assertEqual(self.server("len(got) - len(set(got))"), 0)
+
+    def test_nor_one_whose_copy_reaches_the_backup_after_the_switchover(self):  # bug 931
+        lab = self.start(both_hear=True)
+        backup = lab.wait_for("both to hear", lambda now: now["protected"] and now["backup_hears"], 30)["backup"]
+        copies = []
+        while not copies:  # until the clients have learnt of the shared address
+            self.server("got.clear()")
+            with Capture(lab, backup, received=True) as capture:
+                self.send(text := os.urandom(8))
+                lab.wait_for("the datagram", lambda _: self.server("got") == [text])
+            copies = [frame.data for frame in capture.frames if text in frame.data]
+        # The network is made to deliver one more to each machine, on either side of the switchover.
+        with lab.inside("switch"):
+            cable = self.enterContext(socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
+        frame = copies[0][:40] + bytes(2) + copies[0][42:]  # with no checksum
+        cable.sendto(frame, (port(lab.status()["primary"], FRONT), 0))
+        lab.wait_for("the second datagram", lambda _: self.server("got") == [text] * 2)
+        lab.switch_over()
+        for each in (frame, frame.replace(text, b"the last")):
+            cable.sendto(each, (port(backup, FRONT), 0))
+        lab.wait_for("the last datagram", lambda _: b"the last" in self.server("got"))
+        self.assertEqual(self.server("got"), [text, text, b"the last"])

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import select
 import shutil
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -383,6 +384,20 @@ class StoringServer(DeployTest):
         self.assertEqual(ask(self.client, closing), 0)
         self.assert_rolled_back(self.lab.deploy(storing(), *PATIENT), "left 1 of its connections")
 
+    def test_a_stored_memfd_can_be_mapped_at_its_old_address(self):
+        libc = (
+            "import ctypes as c, mmap; map = c.CDLL(None).mmap;"
+            "map.restype = c.c_long; map.argtypes = [c.c_long] * 6;"
+        )
+        ask(self.client, f"exec({libc!r}, globals())")
+        address = ask(self.client, "os.ftruncate(ledger, 1 << 24) or map(0, 1 << 24, 3, 1, ledger, 0)")
+        without_replacing = 0x100001
+        for first in "pass", "mmap.mmap(5, 4096).close()":
+            self.lab.wait_protected()
+            self.deploy(self.lab, storing(f"{libc}{first}; at = map({address}, 1 << 24, 3, {without_replacing}, 5, 0)"))
+            self.assertEqual(ask(self.client, "at"), address)
+            self.assertEqual(ask(self.client, "c.string_at(at, 3)"), b"900")
+
     def test_files_keep_their_inode_numbers_and_none_is_used_twice(self):
         def numbers(names):
             return ask(self.client, f"[os.fstat(os.open('{self.root}/' + n, os.O_CREAT)).st_ino for n in {names!r}]")
@@ -392,6 +407,41 @@ class StoringServer(DeployTest):
         self.deploy(self.lab, storing())
         self.assertEqual(numbers("zyx"), before[:3])
         self.assertGreater(numbers("a")[0], max(before))
+
+
+class KeptFiles(DeployTest):
+    cores = 4
+    SURVEY = (
+        "{n: (zlib.crc32(open(n, 'rb').read()), os.stat(n).st_size, os.stat(n).st_blocks) for n in os.listdir()}"
+    )
+    MAKING = """
+for size in 1, 4096, 5000, 3 << 20, 70_000: open(f'f{size}', 'wb').write(os.urandom(size))
+os.remove('f4096'), os.truncate('f70000', 9000), os.truncate('f70000', 60_000), os.link('f5000', 'link')
+os.pwrite(sparse := os.open('sparse', os.O_CREAT | os.O_RDWR), b'far', 9 << 20), os.posix_fallocate(sparse, 0, 1 << 20)
+"""
+
+    def test_they_outlast_a_rollback_two_deploys_a_failover_and_a_power_cut(self):
+        first = f"import zlib; os.chdir('{self.root}'); "
+        lab = self.start_lab(guest=storing(first), verify=True, set=[f'guest.volumes=["{self.root}"]'])
+        client = self.connect(lab, 30)
+        ask(client, f"exec({self.MAKING!r})")
+        before = ask(client, self.SURVEY)
+        # The runtime gives freed memory back after a second.
+        vandal = "open('f5000', 'r+').write('x'); os.remove('f3145728'); time.sleep(1.3); os._exit(7)"
+        lab.wait_protected()
+        self.assert_rolled_back(lab.deploy(storing(first + vandal), *PATIENT), "status 7")
+        self.assertEqual(ask(client, self.SURVEY), before)
+        for _ in range(2):
+            lab.wait_protected()
+            self.deploy(lab, storing(first + "open('new', 'w').write('x' * 500_000); os.remove('new')"))
+            ask(client, "time.sleep(1.3)")
+            self.assertEqual(ask(client, self.SURVEY), before)
+        lab.checkpoint()
+        status = lab.wait_protected()
+        self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
+        self.fail_over(lab)
+        self.cut_power(lab)
+        self.assertEqual(ask(client, self.SURVEY), before)
 
 
 class ChangedMachines(DeployTest):
@@ -437,13 +487,22 @@ class LargeDeploys(DeployTest):
     storage = "none"
     cores = 4
 
+    def test_an_idle_service_outlives_a_build_that_dies_of_its_first_request(self):
+        lab = self.start_lab(guest=storing())
+        client = self.connect(lab, 30)
+        self.assertEqual(ask(client, "os.write(ledger, b'900')"), 3)
+        lab.wait_protected()
+        lab.deploy(storing("eval = lambda _: os._exit(3)"), *PATIENT)
+        client.sendall(b"os.pread(ledger, 9, 0)")
+        with self.known_bug(641):
+            self.assertTrue(select.select([client], [], [], 2)[0])
+
     def test_a_volumes_size_does_not_add_to_the_stall(self):
         (self.root / "history").write_bytes(os.urandom(1 << 20) * 100)
         lab = self.start_lab(cards=4096, set=[f'guest.volumes=["{self.root}"]'])
         result = lab.deploy([], "--json", *PATIENT)
         self.assert_succeeds(result)
-        with self.known_bug(648):
-            self.assertLess(json.loads(result.stdout)["stall_ms"], 200)
+        self.assertLess(json.loads(result.stdout)["stall_ms"], 200)
 
     def test_the_spare_has_the_new_build_as_soon_as_the_pair(self):
         lab = self.start_lab(cards=4096, spares=1, link_mbit=300)
@@ -451,17 +510,25 @@ class LargeDeploys(DeployTest):
         with open(command[0], "ab") as program:
             program.write(os.urandom(50 << 20))
         lab.wait_warm(30)
-        self.deploy(lab, command)
-        with self.known_bug(657):
+        with self.load(lab, connections=50, rate=300, cards=4096):
+            self.deploy(lab, command)
             self.assertTrue(all(list(lab.state_folder(machine).glob("files/*/deployed")) for machine in "abc"))
+            lab.kill("primary")
+            self.assertEqual(lab.wait_protected(30)["released_alone_bytes_total"], 0)
 
     def test_a_stored_memfd_that_grows_still_counts_as_memory(self):
         lab = self.start_lab(guest=storing("import mmap"), set=["guest.files_mib=8"])
         client = self.connect(lab, 30)
         filling = "os.ftruncate(ledger, 8 << 20) or (cards := mmap.mmap(ledger, 0)).write(b'c' * (8 << 20))"
         self.assertEqual(ask(client, filling), 8 << 20)
-        lab.wait_protected()
-        self.deploy(lab, storing("import mmap; os.ftruncate(5, 9 << 20); cards = mmap.mmap(5, 0)"))
-        room = ask(client, "os.statvfs('/tmp').f_bavail")
-        with self.known_bug(660):
+        for mapping, size_mib in (
+            ("os.ftruncate(5, 9 << 20); parts = [mmap.mmap(5, 0)]", 9),
+            ("parts = [mmap.mmap(5, 3 << 20, offset=at << 20) for at in (3, 0, 6)]", 9),
+            ("os.ftruncate(5, 10 << 20); parts = [mmap.mmap(5, 0)]", 10),
+        ):
+            lab.wait_protected()
+            self.deploy(lab, storing("import mmap; " + mapping))
+            counts = "sum(map(len, parts)), sum(part[:].count(b'c') for part in parts), os.pread(5, 2, (8 << 20) - 1)"
+            self.assertEqual(ask(client, counts), (size_mib << 20, 8 << 20, b"c\0"))
+            room = ask(client, "os.statvfs('/tmp').f_bavail")
             self.assertGreater(room, 0)

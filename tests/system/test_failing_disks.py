@@ -100,12 +100,30 @@ class FailingDisks(FaultTest):
     def test_nor_one_that_stops_listening_for_a_reason_that_no_call_shows(self):
         self.assert_twin_answers(*self.start("stops listening"), f"install -m 644 /dev/null {self.tariff}")
 
-    def test_nor_one_that_goes_on_listening_after_reading_wrong_contents(self):
-        lab, client = self.start("goes on listening")
+    def garble_primarys_tariff(self, lab):
         wrong = Path(self.disk, "wrong")
         wrong.write_text("?")
         self.assert_succeeds(lab.run_on(lab.status()["primary"], ["mount", "--bind", str(wrong), str(self.tariff)]))
-        self.assertIn(answer := count(client), ("", "2"))
+
+    def test_nor_one_that_goes_on_listening_after_reading_wrong_contents(self):
+        lab, client = self.start("goes on listening")
+        self.garble_primarys_tariff(lab)
+        self.assertEqual(count(client), "2")
+
+    def test_nor_one_that_alone_lacks_a_file_that_it_never_had(self):
+        lab, client = self.start("goes on listening")
+        fuller = Path(self.disk, "fuller")
+        fuller.mkdir()
+        (fuller / "tariff").write_text("1")
+        (fuller / "tariff.new").write_text("10")
+        self.assert_succeeds(lab.run_on(lab.status()["backup"], ["mount", "--bind", str(fuller), self.disk]))
+        client.sendall(b".new\n")
+        self.assertEqual(client.recv(100), b"11")
+
+    def test_nor_one_that_answers_with_an_error_after_reading_wrong_contents(self):
+        lab, client = self.start("carries on")
+        self.garble_primarys_tariff(lab)
+        self.assertIn(answer := count(client), ("0", "2"))
         with self.known_bug(154):
             self.assertEqual(answer, "2")
 

@@ -65,12 +65,13 @@ class LargeFiles(ServerTest):
         subprocess.run(mount.split(), check=True)
         return Path(f"/proc/{pid}/root{self.disk}")
 
-    def open_cards(self, lab, is_on_backup=True):
+    def open_cards(self, lab, is_on_backup=True, size=12 << 20):
         """Gives the server's descriptor, and the file's path on the backup's disk."""
         status = lab.wait_protected()
         paths = [self.own_disk(lab, status[role]) / "cards" for role in ("primary", "backup")]
         for path in paths if is_on_backup else paths[:1]:
             path.write_bytes(b"old" * (4 << 20))
+            os.truncate(path, size)
             os.utime(path, (0, 0))
         return ask(self.client, f"os.open('{self.disk}/cards', os.O_RDONLY)"), paths[1]
 
@@ -120,10 +121,17 @@ class LargeFiles(ServerTest):
     def test_nor_if_another_thread_waits_for_that_ones_mutex(self):
         self.open_in_a_worker(b"count\n" * 1000)
 
+    def test_one_that_only_the_servers_memory_has_room_for_costs_no_backup(self):
+        lab = self.start("lockstep", storage=None, set=["guest.files_mib=1"])
+        before = lab.wait_protected()
+        fd, _ = self.open_cards(lab, is_on_backup=False)
+        self.assertEqual(lab.status()["epoch"], before["epoch"])
+        self.assert_read_after_failover(lab, fd)
+
     def test_a_backup_that_lacks_one_for_which_the_image_has_no_room_stops_and_names_it(self):
-        lab = self.start(set=["guest.files_mib=1"])
+        lab = self.start(set=["guest.files_mib=1", "guest.memory_mib=128"])
         backup = lab.status()["backup"]
-        self.open_cards(lab, is_on_backup=False)
+        self.open_cards(lab, is_on_backup=False, size=256 << 20)
         lab.wait_for("its refusal", lambda _: f"has {self.disk}/cards open" in lab.log(backup), 20)
 
     def test_mapping_one_is_not_taken_for_a_hang(self):

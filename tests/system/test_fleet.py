@@ -199,6 +199,14 @@ class WarmSpares(FleetTest):
             self.assertEqual(self.prove_backup(lab, "pair2"), spare)
             self.assertEqual(lab.wait_protected()["pairs"]["pair2"]["backup"], next_spare)
 
+    def test_two_pairs_of_one_host_get_a_spare_each(self):
+        lab = self.start_lab(["m2:machine.host=m1"], pairs=2, spares=2)
+        first, late = sorted(lab.status()["spares"])
+        lab.fault(f"kill {late}")
+        self.wait_warm_spares(lab, first, [first, first])
+        lab.restart()
+        self.wait_warm_spares(lab, first, [first, late])
+
     def test_one_warms_only_what_its_memory_allows_and_still_fills_any_place(self):
         lab = self.start_lab(["fleet.warm_mib=400"], pairs=2, spares=1)
         with self.loads(lab):

@@ -147,8 +147,12 @@ class FreedMemory(SystemTest):
     def test_nor_on_one_that_cannot_track_writes_either(self):
         self.stride_on_older_linux("compare")
 
-    def stride_on_older_linux(self, tracking):
-        self.start([built("tests/older_linux")], verify=True, set=[f"checkpoint.tracking={tracking}"])
+    def test_nor_on_one_that_is_found_to_lack_the_scan(self):
+        self.stride_on_older_linux("auto", built("tests/linux_without_scan"))
+        self.assertNotIn("the whole image", self.lab.log("a"))
+
+    def stride_on_older_linux(self, tracking, *wrappers):
+        self.start([built("tests/older_linux"), *wrappers], verify=True, set=[f"checkpoint.tracking={tracking}"])
         self.stride()
         # Writes are still tracked where the tables were.
         for count in (1, 2):

@@ -113,6 +113,9 @@ class OtherGuests(ImageTest):
     def test_tracking_by_comparison(self):
         self.verify_guest("select", "compare")
 
+    def test_a_spare_warms_there_too(self):
+        self.start_lab(spares=1, verify=False, set="checkpoint.tracking=compare").wait_warm(60)
+
 
 class Churn(ImageTest):
     def verify_churn(self, source):

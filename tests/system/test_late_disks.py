@@ -1,5 +1,6 @@
 """After a power cut, one machine comes back with a state that may be old, and the other is late."""
 
+import select
 import time
 
 from lab import power
@@ -7,7 +8,9 @@ from lab.layout import MEMBERS
 from lab.single_faults import wait_steady
 from lab.state import State
 from support import ServiceAtFault
-from test_power_cuts import CLAIMS_WITHIN_S, SERVES_WITHIN_S, PowerCutTest
+from support.disks import break_disk, hung_disk
+from support.obliging import ask
+from test_power_cuts import CLAIMS_WITHIN_S, SERVES_WITHIN_S, PowerCutTest, is_left_out
 
 
 class LateDisks(PowerCutTest):
@@ -65,6 +68,60 @@ class LateDisks(PowerCutTest):
         with self.known_bug(211):
             self.assert_never_serves(lab)
 
+    def test_at_least_if_the_copy_shows_that_etcd_was_away(self):
+        lab, count = self.start_counter()
+        wait_steady(lab)
+        lab.fault("cut arbiter")
+        lab.wait_for("the outage", lambda now: now["machines"]["a"]["arbiter_silent_ms"] > 2000)
+        self.assertEqual(count(), 1)
+        with hung_disk(lab, "a"):
+            put_back = self.copy_disk(lab, "a")
+        self.assertEqual(count(), 2)
+        for words in ("kill all", "wipe b", "heal"):
+            lab.fault(words)
+        put_back()
+        lab.fault("restart")
+        status = lab.wait_for("a verdict", lambda now: now["serving"] or "etcd was away" in lab.log("a"), 20)
+        self.assertFalse(status["serving"])
+        lab.fault("kill b")
+        lab.command("abreast", "a", "restore-record", "--revive", "--yes")
+        lab.wait_for("the service", lambda now: now["serving"], SERVES_WITHIN_S)
+
+    def assert_answers_wait_for_etcd(self, lab, sole):
+        """Or that disk could lose them, and nothing would show it."""
+        lab.wait_for("the strike", lambda now: now["serving"] and now["storage"]["disks_that_count"] == [sole])
+        client = self.connect(lab, timeout_s=30)
+        self.assertEqual(ask(client, "next(numbers)"), 1)
+        lab.fault("cut arbiter")
+        client.sendall(b"next(numbers)")
+        self.assertFalse(select.select([client], [], [], 0.5)[0])
+        lab.fault("heal")
+        self.assertEqual(client.recv(100), b"2")
+
+    def test_no_answer_leaves_a_lone_replica_that_etcd_has_not_heard_of(self):
+        lab, _ = self.start_counter()
+        lab.fault("kill b")
+        self.assert_answers_wait_for_etcd(lab, "a")
+
+    def test_nor_a_pair_of_which_only_the_backups_disk_counts(self):
+        lab, _ = self.start_counter()
+        before = lab.status()
+        break_disk(lab, before["primary"])
+        self.assert_answers_wait_for_etcd(lab, before["backup"])
+
+    def test_so_a_sole_disk_that_has_lost_only_its_last_answer_does_not_serve(self):
+        lab, count = self.start_counter()
+        break_disk(lab, "b")
+        lab.wait_for("the strike", lambda now: is_left_out("b", now))
+        with hung_disk(lab, "a"):
+            put_back = self.copy_disk(lab, "a")
+        self.assertEqual(count(), 1)
+        lab.fault("kill all")
+        put_back()
+        lab.fault("restart")
+        status = lab.wait_for("a verdict", lambda now: now["serving"] or "has lost checkpoints" in lab.log("a"), 20)
+        self.assertFalse(status["serving"])
+
     def leave_the_backup_behind(self, fault):
         """The primary answers alone and dies, and etcd goes back to where the backup left it."""
         lab, count = self.start_counter()
@@ -109,6 +166,29 @@ class LateDisks(PowerCutTest):
         self.assertFalse(status["serving"])
         lab.fault("restart")
         lab.wait_for("the news", lambda _: "etcd has been rolled back" in lab.log(stale), SERVES_WITHIN_S)
+
+    def test_also_if_the_disk_that_was_wiped_did_not_count_in_etcds_snapshot(self):
+        lab, count = self.start_counter(spares=1, set="machine.warm_spare=false")
+        wait_steady(lab)
+        before = lab.status()
+        stale, wiped = before["primary"], before["backup"]
+        [spare] = set("abc") - {stale, wiped}
+        lab.wait_for("the spare", lambda _: "Standing by" in lab.log(spare))
+        lab.fault(f"slow-disk {wiped}")
+        lab.wait_for("the strike", lambda now: count() and is_left_out(wiped, now), 30)
+        for words in ("snapshot arbiter", "heal"):
+            lab.fault(words)
+        wait_steady(lab, 30)
+        lab.kill(stale)
+        count()
+        wait_steady(lab, 30)
+        for words in ("kill all", f"wipe {wiped}", "rollback arbiter"):
+            lab.fault(words)
+        with lab.disk(stale) as state:  # as if it had died before it kept the record that lists both disks
+            (state / "records/lab").unlink()
+        self.boot(lab, *MEMBERS, stale, wiped)
+        status = lab.wait_for("a verdict", lambda now: now["serving"] or "which is silent" in lab.log(stale), 20)
+        self.assertFalse(status["serving"])
 
     def lose_a_replica_with_etcd(self, role, beforehand=lambda lab: None):
         """The other waits for that machine, and then nothing is lost. Gives the lab, and the other."""

@@ -44,8 +44,8 @@ class MissedWrites(FaultTest):
     def test_so_it_does_in_a_large_guest(self):
         self.assert_outlasts_a_failover(ballast_mib=200)
 
-    def assert_outlasts_a_failover(self, ballast_mib):
-        lab, connection, machine = self.start_and_poke("primary", ballast_mib)
+    def assert_outlasts_a_failover(self, ballast_mib, stretches=0):
+        lab, connection, machine = self.start_and_poke("primary", ballast_mib, stretches)
         self.assertEqual(obliging.ask(connection, "page.__setitem__(2, 9) or list(page[:3])"), [1, 7, 9])
         missed = lab.status()["machines"][machine]["missed_pages_total"]
         self.fail_over(lab)
@@ -53,13 +53,7 @@ class MissedWrites(FaultTest):
         self.assertEqual(missed, 1)
 
     def test_one_to_a_guest_with_very_many_page_tables_outlasts_a_failover(self):
-        lab, connection, _ = self.start_and_poke("primary", ballast_mib=0, stretches=4000)
-        self.assertEqual(obliging.ask(connection, "page.__setitem__(2, 9) or list(page[:3])"), [1, 7, 9])
-        self.fail_over(lab)
-        found = obliging.ask(connection, "list(page[:3])")
-        self.assertIn(found, ([1, 7, 9], [1, 0, 0]))
-        with self.known_bug(168):
-            self.assertEqual(found, [1, 7, 9])
+        self.assert_outlasts_a_failover(ballast_mib=0, stretches=4000)
 
     def test_such_a_guests_cuts_do_not_wait_for_its_page_tables(self):  # bug 821
         lab, _, machine = self.start_and_poke("primary", ballast_mib=0, stretches=10_000)

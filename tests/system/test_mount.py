@@ -277,6 +277,21 @@ class Locks(VolumeTest):
         self.assertEqual(self.server("lock('ledger')"), "EAGAIN")
         self.assertEqual(holder("os.write(files['ledger'], b'still mine')"), 10)
 
+    def assert_lock_outlasts(self, trouble, **options):
+        lab = self.start(storage=None, **options)
+        (holder,) = self.lockers("b")
+        self.assertEqual(holder("lock('ledger')"), "ok")
+        trouble(lab)
+        self.assertEqual(self.server("lock('ledger')"), "EAGAIN")
+        self.assertEqual(holder("os.write(files['ledger'], b'still mine')"), 10)
+
+    def test_a_request_that_crashes_the_server_frees_no_lock(self):  # bug 929
+        def crash(lab):
+            self.assertRaises(ConnectionResetError, self.client(60), "os.abort()")
+            lab.wait_protected(60)
+
+        self.assert_lock_outlasts(crash)
+
     def test_a_stuck_mount_holds_nothing_up_and_its_handles_then_give_eio(self):
         self.put_on_disk("large", "x" * (16 << 20))
         lab = self.start()

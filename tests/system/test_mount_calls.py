@@ -83,6 +83,13 @@ class AsOnADisk(VolumeTest):
         with self.known_bug(671):
             self.assertEqual(seen, written)
 
+    def test_with_o_direct_it_does(self):
+        writer, reader, _ = self.start_programs()
+        run(reader, "open_at('cards', os.O_DIRECT)")
+        for count in range(1, 10):
+            self.assertEqual(writer(f"os.pwrite(file, b'{count}' * {count}, 0)"), count)
+            self.assertEqual(reader(CACHED_READS[count % 2]), b"%d" % count * count)
+
     def test_a_long_write_is_whole(self):
         writer, reader, _ = self.start_programs()
         data = "__import__('random').Random(1).randbytes(3_000_000)"

@@ -52,9 +52,9 @@ class Https(NginxTest):
         # curl has one, and wrk makes one more to see that the address works.
         self.assertEqual(tcp_counts(lab)["ActiveOpens"], CONNECTIONS + 2)
 
-    def stuck_after_a_cut(self, bug):
+    def stuck_after_a_cut(self, **options):
         """These twins agree on all that both hear. So the primary must hear what its backup can't."""
-        lab = self.start_site(plant=bug)
+        lab = self.start_site(**options)
         with Wrk(lab, self.site, CONNECTIONS, pause_ms=10) as wrk:
             lab.wait_for("answers", lambda _: wrk.progress() > 20 * CONNECTIONS)
             before = lab.status()
@@ -63,10 +63,11 @@ class Https(NginxTest):
             return wrk.stuck_connections()
 
     def test_no_connection_is_stuck_after_the_primary_is_cut_off(self):
-        self.assertEqual(self.stuck_after_a_cut(None), [])
+        self.assertEqual(self.stuck_after_a_cut(), [])
 
     def test_with_an_early_release_some_would_be(self):
-        self.assertNotEqual(self.stuck_after_a_cut("primary_releases_early"), [])
+        """With storage, that output would still wait for both disks."""
+        self.assertNotEqual(self.stuck_after_a_cut(plant="primary_releases_early", storage="none"), [])
 
 
 def client_hello():
@@ -148,6 +149,11 @@ class Keys(NginxTest):
 
         for words in ("kill primary", "restart"):
             lab.fault(words)
+        if self.storage is None:
+            lab.wait_protected(30)
+            self.shake_hands(lab)
+            for words in ("kill a,b", "wipe a,b", "restart"):
+                lab.fault(words)
         lab.wait_for("machine a", lambda status: status["machines"]["a"])
         lab.output_of("a", "create", "--discard-state", "--yes")
         lab.wait_protected()

@@ -68,8 +68,7 @@ class Overload(FaultTest):
         with self.load_through_an_outage(lab, duration=6):
             pass
         status = lab.status()
-        with self.known_bug(71):
-            self.assertEqual((status["protected"], status["epoch"]), (True, 1), status["note"])
+        self.assertEqual((status["protected"], status["epoch"]), (True, 1), status["note"])
 
     def test_a_partition_is_not_blamed_on_the_guests_writes(self):
         lab = self.start_lab(link_rtt=10)

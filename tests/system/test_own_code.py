@@ -1,6 +1,9 @@
 """With the default settings, a busy server that reads or copies its own machine code finds it unchanged."""
 
 import shutil
+import subprocess
+import tempfile
+from pathlib import Path
 
 from support import SystemTest, obliging
 from support.volumes import run
@@ -20,6 +23,31 @@ require("net").createServer(client => client.on("error", () => {}).on("data", re
   if (request == "P") return pay(cards, 300), client.write("P");
   new (require("worker_threads").Worker)(report, {eval: true}).on("message", text => client.write(text));
 })).listen(8583);
+"""
+# HotSpot compiles, patches and moves code while it runs. With an argument it prints that many answers.
+JAVA = """
+class Cards {
+    static java.util.TreeMap<Long, long[]> cards = new java.util.TreeMap<>();
+    static java.net.ServerSocket listener;
+    static long chain = 1;
+    static long pay() {
+        for (int left = 3000; left > 0; --left) {
+            chain = chain * 6364136223846793005L + 1442695040888963407L;
+            long[] last = cards.put(chain >>> 50, new long[] {chain, left});
+            if (last != null) chain ^= last[0] >>> 7;
+        }
+        return chain;
+    }
+    public static void main(String[] words) throws Exception {
+        if (words.length > 0) {
+            for (int left = Integer.parseInt(words[0]); left > 0; --left) System.out.println(pay());
+            return;
+        }
+        listener = new java.net.ServerSocket(8583);
+        var client = listener.accept();
+        while (client.getInputStream().read() >= 0) client.getOutputStream().write(("" + pay()).getBytes());
+    }
+}
 """
 CHECKSUMMING = """
 import ctypes, mmap, zlib
@@ -72,3 +100,20 @@ class OwnCode(SystemTest):  # bug 670
 
         self.repeat_through_faults(lab, work)
         self.assertNotIn("The guest was killed", lab.log("a") + lab.log("b"))
+
+    def test_a_jvm_gives_the_bare_programs_answers(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        folder.chmod(0o755)
+        (folder / "Cards.java").write_text(JAVA)
+        subprocess.run(["javac", folder / "Cards.java"], check=True, umask=0o022)
+        command = ["/usr/bin/java", "-Xmx64m", "-cp", str(folder), "Cards"]
+        bare = iter(subprocess.check_output([*command, "120"]).split())
+        lab = self.start_lab(guest=command)
+        client = self.connect(lab, timeout_s=60)
+
+        def work():
+            for _ in range(40):
+                client.sendall(b"P")
+                self.assertEqual(client.recv(99), next(bare))
+
+        self.repeat_through_faults(lab, work)

@@ -1,5 +1,6 @@
 """The .deb, and what its unit allows and expects. No systemd is run: the test takes its part."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -17,6 +18,7 @@ from support import Load, SystemTest
 
 UNIT = Path(ROOT, "packaging/debian/abreast.service")
 MAINTAINER = "Ann Smith & Co <ann@example.org>"
+CAP_SYS_ADMIN = 21
 OTHER_USER = "daemon"  # stands in for the package's own
 
 
@@ -100,6 +102,12 @@ class Unit(SystemTest):
         before = lab.wait_protected()
         guest = before["machines"]["a"]["guest_pid"]
         self.assertRegex(Path(f"/proc/{guest}/status").read_text(), r"CapPrm:\s0+\n")
+        replica = Path(f"/proc/{guest}/stat").read_text().split()[3]
+        for thread in Path(f"/proc/{replica}/task").iterdir():  # bug 743
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                status = (thread / "status").read_text()
+                self.assertFalse(int(re.search(r"CapPrm:\s(.*)", status)[1], 16) & 1 << CAP_SYS_ADMIN)
+                self.assertRegex(status, r"Seccomp:\s2")
         process = processes.identify(guest)
         with Load(lab, connections=20, hw_share=0.01):
             output_of(built("abreast"), "checkpoint", lab.layout.configuration("a"))

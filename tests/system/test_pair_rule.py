@@ -1,6 +1,5 @@
 """With a warm spare, a wrong verdict on which machine is sick costs time, and never the state."""
 
-import contextlib
 import os
 import signal
 import time
@@ -18,7 +17,7 @@ class PairRule(FaultTest):
         chain = "chain passing { type filter hook forward priority 0; %s; }" % rules
         self.assert_succeeds(lab.run_on("switch", ["nft", f"table bridge sick_{machine} {{ {chain}; }}"]))
 
-    def outlive(self, role, sicken, lab_options=None, for_the_sound=contextlib.nullcontext, **load):
+    def outlive(self, role, sicken, lab_options=None, **load):
         """The load checks each answer, and that none took over 2 s."""
         lab = self.start_lab(spares=1, **lab_options or {})
         with self.load(lab, **load):
@@ -41,8 +40,7 @@ class PairRule(FaultTest):
             after = lab.status()
             for name, machine in after["machines"].items():
                 if machine:
-                    with for_the_sound():
-                        self.assertEqual(alone(after, name), alone(before, name))
+                    self.assertEqual(alone(after, name), alone(before, name))
 
     def test_the_primary_dies(self):
         self.outlive("primary", lambda lab, name: lab.fault(f"kill {name}"))
@@ -75,15 +73,13 @@ class PairRule(FaultTest):
         self.outlive("primary", sicken, rate=5000, trickle=0)
 
     def test_the_primarys_link_is_so_slow_that_the_verdict_comes_late(self):
-        """Clients may wait for over 2 s here, and the sound claimant may go alone, by bug 700."""
-
         def sicken(lab, name):
             for node, device in (("switch", port(name, LINK)), (name, LINK)):
                 shaper = f"tc qdisc replace dev {device} root tbf rate 10mbit burst 16k limit 64k"
                 self.assert_succeeds(lab.run_on(node, shaper.split()))
 
         load = {"connections": 500, "rate": 8000, "trickle": 0, "max_stall_ms": None}
-        self.outlive("primary", sicken, {"storage": None}, lambda: self.known_bug(700), **load)
+        self.outlive("primary", sicken, {"storage": None}, **load)
 
     def test_a_spare_that_cannot_reach_etcd_is_not_called_warm(self):
         lab = self.start_lab(spares=1, storage=None)

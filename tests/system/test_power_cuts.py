@@ -312,6 +312,24 @@ class BackupWithoutStorage(PowerCutTest):
         lab.fault("restart")
         self.assertEqual((count(), lab.status()["storage"]["disks_that_count"]), (2, [before["primary"]]))
 
+    def test_nor_does_a_spare_without_storage_give_that_disk_up(self):
+        lab, count = self.start_counter(spares=1)
+        lab.wait_warm(PROTECTED_WITHIN_S)
+        storing = lab.status()["primary"]
+        others = set("abc") - {storing}
+        lab.fault(f"kill {','.join(others)}")
+        for path in map(Path, map(lab.layout.configuration, others)):
+            write_toml(path, tomllib.loads(path.read_text()) | {"storage": {"mode": "none"}})
+        lab.fault("restart")
+        lab.wait_for("the pair", lambda now: not now["protected"] and is_as_safe_as_it_gets(now), PROTECTED_WITHIN_S)
+        self.assertEqual(count(), 1)
+        lab.fault(f"kill {storing}")
+        lab.wait_for("a pair without it", lambda now: {now["primary"], now["backup"]} == others, PROTECTED_WITHIN_S)
+        lab.fault("restart")
+        self.assertEqual((count(), lab.status()["storage"]["disks_that_count"]), (2, [storing]))
+        self.cut_power(lab, protected=False)
+        self.assertEqual(count(), 3)
+
     def test_it_stops_with_the_rest(self):
         lab, count, before = self.start()
         self.assert_succeeds(lab.abreast(before["primary"], "stop", "--yes"))

@@ -2,8 +2,11 @@
 
 import contextlib
 import os
+import shutil
 import tempfile
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from lab import redis_server
 from support import obliging
@@ -145,12 +148,58 @@ class WithTheLog(RestartTest):
         self.assertIn("the old one is back", result.stderr)
         self.debit(client, range(3))
 
+    def test_so_does_one_that_fails_slowly_while_a_client_dials(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        flaw = f"import os, time; os.listdir('{folder}') and (time.sleep(3), os._exit(1))"
+        lab = self.start([*obliging.COMMAND[:-1], flaw + obliging.SERVER])
+        client = self.open_ledger(lab)
+        os.mkdir(f"{folder}/mistake")
+        before = lab.status()
+        with ThreadPoolExecutor() as pool:
+            restart = pool.submit(lab.abreast, "a", "restart", "--yes", "--timeout", "25")
+            lab.wait_for("the new server", lambda now: now["epoch"] > before["epoch"], 20)
+            with contextlib.suppress(OSError):
+                self.connect(lab, timeout_s=0.5)
+            self.assertIn("the old one is back", restart.result().stderr)
+        self.debit(client, range(3))
+
     def test_as_configured_with_a_missing_program_is_refused_and_harms_nothing(self):
         lab = self.start(obliging.COMMAND)
         client = self.open_ledger(lab)
         change_settings(lab, "a", "guest", command=["/no/such/server"])
         self.assertIn("/no/such/server", lab.abreast("a", "restart", "--yes", "--as-configured").stderr)
         self.debit(client, range(3))
+
+    def test_a_program_that_cannot_be_loaded_costs_neither_the_state_nor_a_machine(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        folder.chmod(0o755)
+        program = Path(shutil.copy(obliging.COMMAND[0], folder))
+        lab = self.start([str(program), *obliging.COMMAND[1:]])
+        client = self.open_ledger(lab)
+        lacks_library = program.read_bytes().replace(b"libz.so.1", b"libz.so.9")
+        program.unlink()
+        self.assertIn("the old one is back", lab.abreast("b", "restart", "--yes", "--timeout", "20").stderr)
+        self.debit(client, [0])
+        lab.wait_protected(20)
+        program.write_bytes(lacks_library)
+        program.chmod(0o755)
+        result = lab.abreast("b", "restart", "--yes", "--as-configured", "--timeout", "20")
+        self.assertIn("the old one is back", result.stderr)
+        self.debit(client, [1])
+        before = lab.wait_protected(20)
+        other = str(program.rename(folder / "other"))
+        for machine in "ab":
+            change_settings(lab, machine, "guest", command=[other])
+        lab.fault("kill all")
+        lab.fault("restart")
+        lab.wait_new_epoch(before, 30)
+        backup = lab.wait_protected(30)["backup"]
+        lab.kill(backup)
+        lab.fault(f"wipe {backup}")
+        os.remove(other)
+        lab.restart(30)
+        self.assert_debits(client, 2)
 
     def test_it_keeps_raised_limits_and_files_at_any_depth_with_their_numbers(self):
         lab = self.start(obliging.COMMAND, "guest.memory_mib=128")

@@ -69,6 +69,21 @@ class Spoofing(ClientTest):
         send_to_service(lab, forge(victim.getsockname(), sequence, 0, RST))
         self.assertRaises(ConnectionResetError, talk.echo, victim)
 
+    def test_a_syn_that_has_the_clients_timestamp_ends_no_connection_after_a_failure(self):  # bug 215
+        lab = self.start_lab(storage=None)
+        victim = self.connect(lab)
+        source = victim.getsockname()
+        talk.echo(victim)
+        lab.kill("primary")
+        with Capture(lab, "clients") as capture:
+            talk.echo(victim)
+        *_, last = (each for each in capture.frames if each.is_tcp_from(source))
+        send_to_service(lab, forge(source, 7, 0, SYN, (int.from_bytes(last.data[58:62]) + 500) % 2**32))
+        talk.echo(victim)
+        lab.restart()
+        self.fail_over(lab)
+        talk.echo(victim)
+
     def test_forged_acks_complete_no_handshake(self):
         lab = self.start_lab()
         talk.echo(self.connect(lab))

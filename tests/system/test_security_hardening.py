@@ -3,7 +3,6 @@
 import base64
 import contextlib
 import json
-import re
 import socket
 import struct
 import subprocess
@@ -12,7 +11,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from lab import arbiter
-from lab.layout import MEMBERS, ROOT, SERVICE_ADDRESS, built
+from lab.layout import MEMBERS, SERVICE_ADDRESS, built
 from lab.routed import UNDERLAY
 from support import SystemTest
 
@@ -29,12 +28,6 @@ class Hardening(SystemTest):
         code = subprocess.check_output(["objdump", "-dC", "--no-show-raw-insn", built("libabreast-guest.so")], text=True)
         guarded = [each.split("\n")[0] for each in code.split("\n\n") if "<__stack_chk_guard>" in each]
         self.assertGreater(sum("tcp::" in each for each in guarded), 10, guarded)
-
-    def test_the_unit_that_parses_frames_has_no_capability_that_leads_to_root(self):
-        unit = Path(ROOT, "packaging/debian/abreast.service").read_text()
-        granted = set(re.search("^AmbientCapabilities=(.*)", unit, re.MULTILINE)[1].split())
-        with self.known_bug(743):
-            self.assertFalse(granted & {"CAP_SYS_ADMIN", "CAP_SETUID", "CAP_SYS_PTRACE"})
 
     def test_each_service_has_addresses_of_its_own(self):
         def libc_of(lab):

@@ -37,10 +37,10 @@ def reloads(connection):
     return int(connection.recv(10))
 
 
-def reload(lab):
+def reload(lab, *options):
     machine = lab.status()["primary"]
     program = lab.state().nodes[machine].command[0]
-    return lab.run_on(machine, [program, "signal", "HUP", lab.layout.configuration(machine)])
+    return lab.run_on(machine, [program, "signal", "HUP", *options, lab.layout.configuration(machine)])
 
 
 class Signal(ServerTest):
@@ -126,6 +126,47 @@ class Signal(ServerTest):
         self.assertEqual(ask(client, "[__import__('signal').signal(1, lambda *_: sum(range(1 << 40))), 0][1]"), 0)
         self.assertIn("was not given", reload(lab).stderr)
         self.assertEqual(ask(client, "1"), 1)
+
+    def assert_each_is_refused(self, handlers):
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client = self.connect(lab, 30)
+        self.assertIsNone(ask(client, "exec('import ctypes, signal', globals())"))
+        before = lab.wait_protected()
+        for handler, why in handlers.items():
+            self.assertEqual(ask(client, f"[signal.signal(1, lambda *_: {handler}), 0][1]"), 0)
+            self.assertIn(why, reload(lab).stderr)
+            self.assertEqual(ask(client, "1"), 1)
+        self.assertEqual(lab.wait_protected()["epoch"], before["epoch"])
+
+    def test_one_that_would_crash_the_server_costs_no_failover(self):
+        crashes = "os.abort()", "ctypes.string_at(8)", "signal.raise_signal(9)"
+        self.assert_each_is_refused(dict.fromkeys(crashes, "would end the server"))
+
+    def test_one_that_would_end_or_deafen_the_server_much_later_is_refused(self):
+        self.assert_each_is_refused(
+            {
+                "threading.Timer(90, os._exit, [0]).start()": "would end the server",
+                "([threading.Event().wait(1) for _ in range(20)], os._exit(0))": "would end the server",
+                "threading.Timer(5, listener.close).start()": "without a listener",
+            }
+        )
+
+    def test_one_that_has_been_given_is_not_refused_when_its_id_is_repeated(self):
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client = self.connect(lab, 30)
+        handle = "__import__('signal').signal(1, lambda *_: os._exit(1) if heard else heard.append(1))"
+        self.assertEqual(ask(client, f"[heard := [], {handle}][0]"), [])
+        for _ in range(2):
+            self.assertIn("has been given", reload(lab, "--id", "7").stdout)
+            self.assertEqual(ask(client, "heard"), [1])
+
+    def test_a_harmless_one_is_given_to_a_server_that_would_end_without_input(self):
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        idle = "__import__('signal').signal(1, lambda *_: 0), threading.Timer(100, os._exit, [0]).start()"
+        self.assertIsNone(ask(self.connect(lab, 30), f"[{idle}][1]"))
+        result = reload(lab)
+        with self.known_bug(956):
+            self.assertEqual(result.returncode, 0)
 
     def test_nginx_is_not_reloaded(self):
         site = self.enterContext(Site())

@@ -21,6 +21,19 @@ SHUT_OUT_OLD_ETCD = (
     "add table ip old; add chain ip old out { type filter hook output priority 0; };"
     "add rule ip old out tcp dport 2379 reject with tcp reset"
 )
+AUTHORITY = """
+[own]
+database = index
+rand_serial = yes
+new_certs_dir = .
+default_md = sha256
+policy = any
+x509_extensions = both
+[any]
+commonName = supplied
+[both]
+extendedKeyUsage = serverAuth,clientAuth
+"""
 WRITE_OFTEN = """
 import http.client, ssl, sys
 context = ssl.create_default_context(cafile=sys.argv[1])
@@ -70,6 +83,33 @@ class LinkCertificates(UpkeepTest):
             lab.restart()
             certificate.write_text(good)
             lab.wait_for("the advice to end", lambda now: "stay in use" not in advice_of(now, "a"))
+
+    def issue(self, lab, machine, seconds):
+        file = lab.layout.file
+        Path(file("index")).write_text("")
+        Path(file("ca.cnf")).write_text(AUTHORITY)
+        request = ["req", "-new", "-key", f"{machine}.key", "-subj", f"/CN={machine}", "-out", "request"]
+        end = time.strftime("%y%m%d%H%M%SZ", time.gmtime(time.time() + seconds))
+        signing = "ca -batch -notext -config ca.cnf -name own -cert ca.pem -keyfile ca.key -in request -out new.pem"
+        for words in request, [*signing.split(), "-enddate", end]:
+            subprocess.run(["openssl", *words], cwd=file(""), check=True, capture_output=True)
+        os.replace(file("new.pem"), file(f"{machine}.pem"))
+
+    def test_the_status_tells_of_each_machines_expiry_until_it_is_renewed(self):
+        lab = self.start_lab(spares=1)
+        before = lab.wait_warm()
+        primary, backup = before["primary"], before["backup"]
+        (spare,) = before["machines"].keys() - {primary, backup}
+        for machine in backup, spare:
+            self.issue(lab, machine, 6)
+        lab.wait_for("an obstacle", lambda now: now["obstacle"] == "certificate_expired" and not now["spare"], 20)
+        self.assertFalse(lab.status()["protected"])
+        for machine in backup, spare:
+            self.wait_for_advice(lab, machine, "has expired")
+            self.issue(lab, machine, 86400)
+        self.assertEqual(lab.wait_warm()["epoch"], before["epoch"])
+        self.issue(lab, primary, 6)
+        lab.wait_for("an obstacle", lambda now: now["obstacle"] == "certificate_expired", 20)
 
 
 class StorageKey(UpkeepTest):
@@ -299,6 +339,15 @@ class Etcd(UpkeepTest):
             change_settings(lab, "a", "arbiter", endpoints=[self.start_copy_of_etcd(lab)])
             self.wait_for_advice(lab, "a", "another etcd")
             self.assertEqual(lab.kill("a")["primary"], "b")
+
+    def test_nor_as_soon_as_the_original_fails_to_answer_once(self):
+        lab = self.start_lab()
+        change_settings(lab, "b", "arbiter", endpoints=[self.start_copy_of_etcd(lab)])
+        self.wait_for_advice(lab, "b", "another etcd")
+        self.assert_succeeds(lab.run_on("b", ["nft", SHUT_OUT_OLD_ETCD]))
+        shut_out_at = time.monotonic()
+        lab.wait_for("the move", lambda _: "reached by new settings" in lab.log("b"), 30)
+        self.assertGreater(time.monotonic() - shut_out_at, 2.5)
 
     def test_an_empty_etcd_is_not_taken_during_a_brief_outage(self):
         lab = self.start_lab()

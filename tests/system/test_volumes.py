@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import json
 import os
+import select
 import shutil
 import sqlite3
 import subprocess
@@ -119,11 +120,57 @@ class WithoutAVolume(FolderTest):
         client = self.connect(self.start_server(obliging.COMMAND, storage=None))
         fcntl.lockf(self.enterContext(open(self.data / "cards.db", "a")), fcntl.LOCK_EX)
         got = ask(client, f"__import__('fcntl').lockf(open('{self.data}/cards.db'), {fcntl.LOCK_SH | fcntl.LOCK_NB})")
-        self.assertIn(got, (None, "EAGAIN", "ENOLCK"))
-        with self.known_bug(741):
-            self.assertIsNotNone(got)
+        self.assertEqual(got, "EAGAIN")
+
+    def test_the_servers_locks_keep_writers_out_through_two_failovers(self):  # bug 741
+        self.deploy("cards.db", "a whole commit")
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client, file = self.connect(lab), self.enterContext(open(self.data / "cards.db", "a"))
+        ask(client, f"exec(\"import fcntl; file = open('{self.data}/cards.db')\", globals())")
+
+        def is_free(lock):
+            try:
+                return lock(file, fcntl.LOCK_EX | fcntl.LOCK_NB) is None
+            except BlockingIOError:
+                return False
+
+        locks = fcntl.lockf, fcntl.flock
+        for lock in locks:
+            lock(file, fcntl.LOCK_EX)
+            client.sendall(f"fcntl.{lock.__name__}(file, fcntl.LOCK_SH)".encode())
+            self.assertEqual(select.select([client], [], [], 0.3)[0], [])
+            lock(file, fcntl.LOCK_UN)
+            self.assertEqual(client.recv(99), b"None")
+        for _ in range(2):  # The second survivor has the locks only from a checkpoint.
+            lab.wait_protected()
+            lab.kill("primary")
+            self.assertEqual([is_free(lock) for lock in locks], [False, False])
+            lab.restart()
+        for lock in locks:
+            self.assertIsNone(ask(client, f"fcntl.{lock.__name__}(file, fcntl.LOCK_UN)"))
+            lab.wait_for("the lock to go", lambda _: is_free(lock))
+
+    def test_a_wait_for_a_lock_that_only_the_primarys_machine_has_is_no_hang(self):  # bug 955
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client, files = self.connect(lab), {}
+        for machine, status in lab.status()["machines"].items():
+            inside = ["nsenter", "-m", "-t", str(status["guest_pid"])]
+            subprocess.run([*inside, "mount", "-t", "tmpfs", "none", self.data], check=True)
+            files[machine] = self.enterContext(open(f"/proc/{status['guest_pid']}/root{self.data}/cards", "w"))
+            os.fchmod(files[machine].fileno(), 0o644)
+        fcntl.flock(files["a"], fcntl.LOCK_EX)
+        client.sendall(f"__import__('fcntl').flock(open('{self.data}/cards'), {fcntl.LOCK_SH})".encode())
+        self.assertEqual(select.select([client], [], [], 1.5)[0], [])
+        fcntl.flock(files["a"], fcntl.LOCK_UN)
+        self.assertEqual(client.recv(99), b"None")
 
     def test_a_mapping_that_is_grown_shows_all_that_another_program_has_written(self):  # bug 820
+        self.assert_grown_mapping_shows_all(flags=1)
+
+    def test_so_does_one_that_may_not_move(self):  # bug 933
+        self.assert_grown_mapping_shows_all(flags=0)
+
+    def assert_grown_mapping_shows_all(self, flags):
         self.deploy("cards", "4111;")
         client = self.connect(self.start_server(obliging.COMMAND, storage=None))
         mapping = f"""
@@ -135,7 +182,7 @@ cards = libc.mremap(libc.mmap(None, 8192, 1, 1, os.open("{self.data}/cards", 0),
         self.assertIsNone(ask(client, f"exec({mapping!r}, globals())"))
         with open(self.data / "cards", "r+") as file:
             file.write("4222;" * 1000)
-        self.assertEqual(ask(client, "libc.mremap(cards, 5, 5000, 1)[:5000].count(b'4222;')"), 1000)
+        self.assertEqual(ask(client, f"libc.mremap(cards, 5, 5000, {flags})[:5000].count(b'4222;')"), 1000)
 
     def test_a_job_cannot_be_removed_and_the_servers_own_file_outlasts_a_failover(self):
         self.deploy("job", "pay")

@@ -51,6 +51,8 @@ OF_ALL_KINDS = [TWO_KILLS, *OF_PRIMARY[1:], "cut link", "mute backup", SWITCHOVE
 MOMENTS = ("at random", "in a failover", "while alone", "in a join", "in a recovery")
 BAD_DISKS = ("with a wiped disk", "with a full disk", "with an old disk")
 CUTS = [f"{POWER_CUT} {when}" for when in MOMENTS + BAD_DISKS]
+MISHAPS = ("after failed syncs", "after a restart", "after failed syncs and a restart")
+UNSYNCED = [f"{POWER_CUT} {when}" for when in (*MISHAPS, "with only a disk that had failed")]
 KILLS = [f"kill {role}{UNTIL_DEATH}" for role in ("primary", "backup")]
 
 HEARING, FAST = "--both-hear", "--timing fast"
@@ -168,8 +170,14 @@ LOG = {
         ("differing-far", "--link-rtt 2 --disk-sync 1", SMALL_JOB._replace(hw_share=0.01)),
     )
 }
-GROUPS = {"power-all": POWER, "names-all": NAMES, "go-all": GO, "log-all": LOG}
-TRIALS |= POWER | NAMES | GO | LOG
+# These are 312, among failed syncs and restarts that keep the page cache.
+SYNCS = {
+    f"syncs-{mode}{name}": Trial("authorizer", CUTS * 2 + UNSYNCED * 15, f"{storage} {options}")
+    for mode, storage in (("checkpoint", ""), ("log", LOGGING))
+    for name, options in (("", ""), ("-far", "--link-rtt 2 --disk-sync 1"))
+}
+GROUPS = {"power-all": POWER, "names-all": NAMES, "go-all": GO, "log-all": LOG, "syncs-all": SYNCS}
+TRIALS |= POWER | NAMES | GO | LOG | SYNCS
 SMALL = [*TRIALS]
 # Each of these needs 16 cores and 20 GiB to itself, so they run only if named, and in turn.
 TRIALS |= {

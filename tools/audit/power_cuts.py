@@ -21,6 +21,7 @@ SERVES_WITHIN_S, PROTECTED_WITHIN_S = 15, 30
 GIVES_UP_AFTER_S = 60
 # About as long as each of these takes, from the fault or the boot that begins it.
 FAILOVER_S, JOIN_S, RECOVERY_S, DISK_NOTICED_S = 0.4, 1.5, 5, 2
+FAILING_S = 0.3
 FILLER = '"$STATE_DIRECTORY/filler"'
 FILL = f"fallocate -l 1T {FILLER} 2>/dev/null; sync {FILLER}"  # It keeps what it got before it failed.
 
@@ -87,6 +88,43 @@ class PowerCut:
         time.sleep(1)
         self._cut_within(1)
         shutil.move(f"{disk}.old", disk)
+
+    def _fail_syncs(self, target: str) -> None:
+        self._fault("fail-disk", target)
+        time.sleep(random.uniform(0, FAILING_S))
+
+    def _restart_without_reboot(self) -> None:
+        """Each store is opened again, on whatever the page cache has."""
+        self._began = self._began or time.time()
+        self._fault("respawn", "all")
+        self._fault("heal")
+        self._wait("serving", time.time(), SERVES_WITHIN_S, "restart")
+        self._verdict.count("restarts without a reboot")
+
+    def after_failed_syncs(self) -> None:
+        self._spans.strikes.append(time.time())
+        self._fail_syncs(self._replica)
+        self._fault("heal")
+        self._cut_within(DISK_NOTICED_S)
+
+    def after_a_restart(self) -> None:
+        self._restart_without_reboot()
+        self._cut_within(JOIN_S)
+
+    def after_failed_syncs_and_a_restart(self) -> None:
+        self._began = time.time()
+        self._fail_syncs("all")
+        self.after_a_restart()
+
+    def with_only_a_disk_that_had_failed(self) -> None:
+        """Once it counts again, it must have everything."""
+        self._began = time.time()
+        self._fail_syncs(self._replica)
+        self._restart_without_reboot()
+        self._wait("protected", time.time(), PROTECTED_WITHIN_S, "restart")
+        self._cut_within(0)
+        [other] = {self._before["primary"], self._before["backup"]} - {self._replica}
+        self._fault("wipe", other)
 
     def _wait(self, field: str, since: float, within_s: float, kind: str) -> float:
         """Gives the time at which that field of the status came true."""

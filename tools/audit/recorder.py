@@ -44,7 +44,8 @@ class Ended(Exception):
 class Line:
     records = []
     patience_s = PATIENCE_S
-    ports = itertools.cycle(range(10_000, 30_000))
+    # The first connections last for the whole trial, so their ports don't come round again.
+    ports = itertools.chain(range(10_000, 10_100), itertools.cycle(range(10_100, 30_000)))
 
     def __init__(self, route, habit, port=None, receive_buffer=None):
         source, server = route

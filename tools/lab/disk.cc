@@ -5,10 +5,9 @@
 // until later writes push it out. A flush really syncs the image, so it costs what the host's does.
 // The image may be shorter than the disk, whose rest reads as zeros.
 //
-// tools/lab/disks.py steers it by the control file. That file holds the microseconds to add to each
-// flush, and two locks by which this process is found. SIGUSR1 cuts the power. The process then
-// swallows all writes until its file system is unmounted, since errors would flood the kernel's
-// log.
+// tools/lab/disks.py steers it by the control file. That file holds the settings, and two locks by
+// which this process is found. SIGUSR1 cuts the power. The process then swallows all writes until
+// its file system is unmounted, since errors would flood the kernel's log.
 #define FUSE_USE_VERSION 35
 
 #include <fcntl.h>
@@ -41,6 +40,10 @@ constexpr double kForeverS = 1e9;
 // The bytes of the control file that are locked while the disk has power, and while we live.
 constexpr off_t kPoweredByte = 0;
 constexpr off_t kAliveByte = 1;
+// Each is a number in the control file, and 0 if it is off.
+// The last is a list of offsets, which ends with 0.
+enum class Setting { kFlushDelayUs, kWritesFailFrom, kUnreadable };
+constexpr off_t kSettingBytes = 20;
 
 int lock(int file, off_t byte, short kind) {
   struct flock range = {
@@ -76,6 +79,9 @@ class Disk {
   off_t size() const { return size_; }
 
   int read(off_t offset, Buffer& into) const {
+    for (off_t index = 0; const off_t bad = setting(Setting::kUnreadable, index); ++index) {
+      if (offset <= bad && bad < offset + std::ssize(into)) return EIO;
+    }
     const ssize_t count = pread(source_.get(), into.data(), into.size(), offset);
     if (count < 0) return errno;
     std::fill(into.begin() + count, into.end(), 0);
@@ -94,15 +100,14 @@ class Disk {
   }
 
   int write(off_t offset, Buffer bytes) {
+    if (const off_t from = setting(Setting::kWritesFailFrom); from != 0 && offset >= from)
+      return EIO;
     return take({offset, std::ssize(bytes), std::move(bytes)});
   }
   int discard(off_t offset, off_t size) { return take({offset, size, {}}); }
 
   int flush() {
-    std::array<char, 32> delay_us{};
-    if (has_power_ != 0 && pread(control_.get(), delay_us.data(), delay_us.size() - 1, 0) > 0) {
-      if (const auto delay = std::strtoul(delay_us.data(), nullptr, 10)) usleep(delay);
-    }
+    if (const off_t delay_us = setting(Setting::kFlushDelayUs)) usleep(delay_us);
     if (const int error = shrink_cache(0, 0)) return error;
     return fdatasync(sink_.get()) == 0 || has_power_ == 0 ? 0 : errno;
   }
@@ -129,6 +134,13 @@ class Disk {
     off_t size;
     Buffer bytes;  // none for a hole
   };
+
+  off_t setting(Setting which, off_t index = 0) const {
+    std::array<char, kSettingBytes + 1> text{};
+    const off_t place = (static_cast<off_t>(which) + index) * kSettingBytes;
+    if (has_power_ == 0 || pread(control_.get(), text.data(), kSettingBytes, place) <= 0) return 0;
+    return std::strtoll(text.data(), nullptr, 10);
+  }
 
   int take(Change change) {
     if (const int error = shrink_cache(kCacheBytes, kCacheEntries)) return error;

@@ -20,6 +20,9 @@ PROGRAM = "abreast-disk"
 BLOCK_BYTES, DISK_BYTES = 4096, 128 << 30
 SLOW_SYNC_MS = 300
 POWERED_BYTE, ALIVE_BYTE = 0, 1
+FLUSH_DELAY_US, WRITES_FAIL_FROM, UNREADABLE = range(3)
+SETTING_BYTES = 20
+JOURNAL_ENDS_BY = 33 << 20
 FLOCK = struct.Struct("hhqqi4x")
 # Nothing is written in advance, and all metadata lies at the start. So an image is made in a few
 # milliseconds, and is only as long as what it has held.
@@ -61,10 +64,24 @@ def _end_of_data(file: int, before: int) -> int:
 
 def delay_syncs(state: State, machines: Iterable[str], further_ms: float = 0) -> None:
     """From now on each of their syncs takes this much longer than `--disk-sync` says."""
-    text = f"{round((state.disk_sync_ms + further_ms) * 1000):<20}"
+    _set(state.layout, machines, FLUSH_DELAY_US, round((state.disk_sync_ms + further_ms) * 1000))
+
+
+def fail_writes(layout: Layout, machines: Iterable[str], failing: bool = True) -> None:
+    """The journal is spared. So a sync fails, but ext4 stays writable, and takes the pages for clean."""
+    _set(layout, machines, WRITES_FAIL_FROM, JOURNAL_ENDS_BY if failing else 0)
+
+
+def fail_reads(layout: Layout, machine: str, blocks: Iterable[int]) -> None:
+    """From now on just those blocks can't be read."""
+    for index, block in enumerate([*blocks, 0]):
+        _set(layout, [machine], UNREADABLE + index, block * BLOCK_BYTES)
+
+
+def _set(layout: Layout, machines: Iterable[str], setting: int, value: int) -> None:
     for machine in machines:
-        control = os.open(state.layout.disk_control(machine), os.O_WRONLY | os.O_CREAT, 0o600)
-        os.write(control, text.encode())
+        control = os.open(layout.disk_control(machine), os.O_WRONLY | os.O_CREAT, 0o600)
+        os.pwrite(control, f"{value:<{SETTING_BYTES}}".encode(), setting * SETTING_BYTES)
         os.close(control)
 
 

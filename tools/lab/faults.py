@@ -192,6 +192,7 @@ def _mute(state, target):
 def _heal(state):
     state.cuts, state.muted = [], []
     disks.delay_syncs(state, state.machines)
+    disks.fail_writes(state.layout, state.machines, failing=False)
     switch.apply_cuts(state, stop_losing_arp=True)
 
 
@@ -226,6 +227,8 @@ WITH_TARGET = {
     "slow": _slow,
     "crowd": _crowd,
     "slow-disk": _slow_disk,
+    "fail-disk": lambda state, target: disks.fail_writes(state.layout, _machines(state, target)),
+    "respawn": lambda state, target: power.respawn(state, _machines(state, target)),
     "wipe": _wipe,
     **{action: _on_arbiter_data(action) for action in ("snapshot", "rollback")},
 }

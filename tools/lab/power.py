@@ -19,8 +19,11 @@ def environment(node):
     return inherited | node.environment
 
 
-def start(state, name, place=None, prepare=lambda: None, finish=lambda: None):
-    """Starts a node's program, in its own namespace or in that of `place`."""
+def start(state, name, place=None, prepare=lambda: None, finish=lambda: None, replaced=()):
+    """Starts a node's program, in its own namespace or in that of `place`.
+
+    The `replaced` processes are killed only once the new one holds their machine's mounts.
+    """
     node = state.nodes[name]
 
     def body():
@@ -30,6 +33,7 @@ def start(state, name, place=None, prepare=lambda: None, finish=lambda: None):
             from lab import mounts, volumes
 
             mounts.enter_machine(state, name)
+            processes.exterminate(replaced, [])
             volumes.mount(state.layout, name, environment(node))
         else:
             command = state.layout.inside(place or name, command)
@@ -70,6 +74,15 @@ def kill(state, names):
     # Then whatever `lab on` has left running there, which takes longer to find.
     places = [state.layout.namespace_path(name) for name in names if name in state.machines]
     processes.send(processes.in_namespaces(places), signal.SIGKILL)
+
+
+def respawn(state: State, machines: list[str]) -> None:
+    """A restart that is no reboot, so the page cache stays."""
+    for name in machines:
+        if not processes.is_alive(state.nodes[name].process):
+            raise LabError(f"Machine {name} is off.")
+    for name in machines:
+        start(state, name, replaced=processes.family(state.nodes[name].process))
 
 
 def wipe(state, machines):

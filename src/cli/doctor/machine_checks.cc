@@ -9,7 +9,7 @@
 #include "cli/doctor/service_privileges.h"
 #include "cli/doctor/trial.h"
 #include "io/dirty/fault_log.h"
-#include "io/dirty/write_protection.h"
+#include "io/dirty/tracked_image.h"
 #include "io/launch/program.h"
 #include "io/packet/interface.h"
 
@@ -33,13 +33,19 @@ Finding try_out(const char* check, const char* if_it_works, Grade if_it_fails, c
 
 void check_tracking(const launch::GuestProcess& guest, Findings& findings) {
   const ServicePrivileges as_the_service;
+  const bool unmaps = dirty::tracks_by_unmapping(guest, config::Tracking::kAuto);
   findings.push_back(try_out(
-      "write tracking", "userfaultfd write protection and PAGEMAP_SCAN work.", Grade::kWarning,
+      "write tracking",
+      unmaps
+          ? "Writes are found by unmapping pages, which needs the fault log. Linux 6.7 is faster."
+          : "userfaultfd write protection and PAGEMAP_SCAN work.",
+      Grade::kWarning,
       "Each checkpoint will compare the whole image, which suits only small guests. Use Linux 6.7 "
       "or later, and give abreast CAP_SYS_PTRACE.",
       [&] {
         checkpoint::PageList pages;
-        dirty::WriteProtection(guest, 0).take_written(pages);
+        dirty::WriteProtection protection(guest, 0, unmaps);
+        if (!unmaps) protection.take_written(pages);
       }));
   findings.push_back(try_out(
       "fault log", "Performance events report the guest's page faults.", Grade::kWarning,
@@ -120,8 +126,6 @@ void check_machine(const Plan& plan, Report& report) {
   report.machine.push_back(try_out("packets", "A packet socket can be opened.", Grade::kObstacle,
                                    "Run as root, or with the service's capabilities.",
                                    io::open_packet_socket));
-  if (const std::string advice = launch::advice_on_vdso(); !advice.empty())
-    report.machine.push_back({"clocks", Grade::kWarning, "Not all can be redirected.", advice});
   check_resources(plan, report.machine);
   check_slow_start(report.machine);
 }

@@ -11,6 +11,9 @@
 
 namespace abreast::admin {
 
+constexpr std::string_view kGive = "signal";
+constexpr std::string_view kAsk = "had-signal";
+
 SignalOrder SignalOrder::parse(std::string_view name, uint64_t id) {
   if (id == 0) throw Error("A signal's id can't be 0.");
   if (name.starts_with("SIG")) name.remove_prefix(3);
@@ -26,13 +29,17 @@ std::optional<SignalOrder> SignalOrder::from_command(const std::string& command)
   std::string verb;
   std::string name;
   uint64_t id = 0;
-  if (!command.starts_with("signal ")) return std::nullopt;
   std::istringstream(command) >> verb >> name >> id;
-  return parse(name, id);
+  if (verb != kGive && verb != kAsk) return std::nullopt;
+  SignalOrder order = parse(name, id);
+  order.only_asks = verb == kAsk;
+  return order;
 }
 
 std::string SignalOrder::name() const { return fmt::format("SIG{}", sigabbrev_np(signal)); }
 
-std::string SignalOrder::command() const { return fmt::format("signal {} {}", name(), id); }
+std::string SignalOrder::command() const {
+  return fmt::format("{} {} {}", only_asks ? kAsk : kGive, name(), id);
+}
 
 }  // namespace abreast::admin

@@ -22,6 +22,7 @@ struct SignalOrder {
 
   uint8_t signal = 0;
   uint64_t id = 0;
+  bool only_asks = false;  // what has become of that id
 };
 
 }  // namespace abreast::admin

@@ -5,11 +5,11 @@ abreast_library(host
   SOURCES arbiter.cc credentials.cc fleet_status.cc intake.cc link.cc loop.cc real_environment.cc releases.cc replica_process.cc
           settings.cc signs_of_life.cc fleet_agent_loop.cc stray_signals.cc
           fleet_files.cc fleet_witness.cc guest_origin.cc hold_up_log.cc kept_record.cc limit_log.cc memory_watch.cc mount_advice.cc
-          preloader.cc
+          confinement.cc preloader.cc
           resident_code.cc supervisor.cc upkeep.cc warm_copies.cc
           file_courier.cc guests.cc restart_order.cc stop_order.cc watchdog.cc
   USES admin disk fleet mirror tunnels web OpenSSL::Crypto PkgConfig::SYSTEMD)
 
 abreast_test(host_test
-  SOURCES frame_ages_test.cc gathering_test.cc memory_watch_test.cc settings_test.cc supervisor_test.cc watchdog_test.cc
+  SOURCES confinement_test.cc frame_ages_test.cc gathering_test.cc memory_watch_test.cc settings_test.cc supervisor_test.cc watchdog_test.cc
   USES host)

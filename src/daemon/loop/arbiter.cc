@@ -86,6 +86,7 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
   if (!request.saved.empty())
     asked.side_key = fmt::format("{}{}{} saved", asked.key, kBeforeNoticesMachine, request.writer);
   asked.side_value = request.saved;
+  asked.side_ceiling = request.saved_ceiling;
   asked.least_tally = request.least_tally;
   asked.most_tally = request.most_tally;
   asked.send_by = request.send_by;

@@ -192,6 +192,7 @@ void FleetAgentLoop::publish() {
   }
   if (presence.is_like(published_) && Clock::now() < publish_at_) return;
   presence.files = config::list_services(config_.fleet);
+  presence.room_bytes = copies_.room_bytes();
   presence.interval_ms = config_.arbiter.touch_interval / 1ms;
   presence.written_unix_ms = wall_clock() / 1ms;
   const std::string key = presence_key(config_);

@@ -68,23 +68,13 @@ replica::Fingerprint Guests::One::fingerprint() const {
 
 void Guests::start(Options options) {
   old_.reset();
-  if (!present_->process) return start_first(options);
+  if (!std::exchange(has_started_one_, true)) forget_release();
   present_->origin.start(present_->process, with_release(std::move(options), release()));
 }
 
-// Any guest will do, since the machine is then told which release the service runs.
-void Guests::start_first(const Options& options) {
-  forget_release();
-  try {
-    present_->origin.start(present_->process, options);
-  } catch (const Error& error) {
-    const std::optional<replica::Fingerprint> kept = kept_release(config_);
-    if (!kept) throw;
-    spdlog::warn("{} Trying the release that this machine last loaded.", error.what());
-    present_->release = kept->release;
-    present_->origin.start_only_from(kept->files, present_->process,
-                                     with_release(options, release()));
-  }
+void Guests::choose_placeholder() {
+  present_->release = placeholder_release();
+  present_->origin.choose("");
 }
 
 bool Guests::forget_release() {
@@ -144,12 +134,10 @@ void Guests::launch(One& one, const replica::NextGuest& next, Options options,
   one.origin.start_only_from(name, one.process, std::move(options));
   await_first_park(*one.process, stop);
   one.origin.note_started();
-  if (needs_copies || one.origin.has_kept_files()) {
-    one.origin.secure_files();
-    keep_release(config_, one.release, one.origin.name());
-  }
+  if (needs_copies || one.origin.has_kept_files()) one.origin.secure_files();
   one.process->watch_cores();
-  dirty::fill_page_tables(*one.process);
+  if (!dirty::tracks_by_unmapping(*one.process, config_.checkpoint.tracking))
+    dirty::fill_page_tables(*one.process);
   one.protection.emplace(*one.process, config_.checkpoint.tracking);
 }
 

@@ -29,6 +29,7 @@ class Guests {
   bool forget_release();
   // Or else of that release.
   void set_release(replica::Release release) { present_->release = std::move(release); }
+  void choose_placeholder();  // see placeholder_release()
   // Waits for any work on the image, and ends any trial as it stands.
   void end_deploy();
 
@@ -66,7 +67,6 @@ class Guests {
     std::stop_source unwanted;
   };
 
-  void start_first(const Options& options);
   void launch(One& one, const replica::NextGuest& next, Options options,
               const Credentials& credentials) const;
 
@@ -77,6 +77,7 @@ class Guests {
   std::shared_future<void> preparation_;
   std::optional<dirty::TrialImage> trial_;  // likewise, while there is `trial_work_`
   std::shared_future<void> trial_work_;
+  bool has_started_one_ = false;
   bool is_passing_ = false;
   JobThread jobs_;
   JobThread courier_;

@@ -59,12 +59,21 @@ void Link::retire_image_thread() {
 }
 
 void Link::send(Channel channel, std::initializer_list<Bytes> message) {
-  if (channel == Channel::kFeed) return spare_.value().stream.send(message);
-  if (peer_) connection(channel).send(message);
+  if (channel != Channel::kFeed) {
+    if (peer_) connection(channel).send(message);
+  } else if (spare_) {
+    spare_->stream.send(message);
+  } else if (feed_) {
+    feed_->send(message);
+  }
 }
 
 uint64_t Link::control_acknowledged() const {
   return peer_ ? io::acknowledged_bytes(peer_->control.fd()) : 0;
+}
+
+bool Link::has_ended(Channel channel) const {
+  return !peer_ || (down_ && (channel != Channel::kControl || peer_->control.broken()));
 }
 
 io::TlsStream& Link::connection(Channel channel) {
@@ -150,7 +159,7 @@ replica::Warmth Link::fed_spare() const {
 }
 
 pollfd Link::watch(Channel channel) const {
-  if (!peer_ || down_) return {-1};
+  if (has_ended(channel)) return {-1};
   const io::TlsStream& stream = channel == Channel::kControl ? peer_->control : peer_->stream;
   return {stream.fd(), static_cast<short>(POLLIN | (stream.wants_write() ? POLLOUT : 0))};
 }
@@ -164,7 +173,7 @@ bool Link::deliver_messages(Channel channel, bool readable, replica::Node& node)
   const Time until = Clock::now() + replica::tuning::kLongestReading;
   for (; count < kMaxMessagesAtOnce && (channel == Channel::kControl || Clock::now() < until);
        ++count) {
-    auto message = peer_ && !down_ ? connection(channel).receive() : std::nullopt;
+    auto message = has_ended(channel) ? std::nullopt : connection(channel).receive();
     more = message.has_value();
     if (!message) break;
     node.on_message(*message);

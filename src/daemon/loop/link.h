@@ -26,6 +26,7 @@ class Link {
   void hang_up();
   void send(replica::Channel channel, std::initializer_list<Bytes> message);
   uint64_t control_acknowledged() const;
+  bool has_ended(replica::Channel channel) const;
 
   // What `image` gives must last until hang_up(). If it throws, or this machine lacks anything else
   // that the image needs, the link goes down: this may be the only replica, and must serve on.
@@ -72,6 +73,9 @@ class Link {
     if (feed_) feed_->set_pace(pace);
   }
   replica::Warmth fed_spare() const;
+  std::optional<Buffer> take_spares_message() {
+    return feed_ ? feed_->take_message() : std::nullopt;
+  }
   uint64_t fed_bytes() const { return fed_earlier_bytes_ + (feed_ ? feed_->sent_bytes() : 0); }
 
   // How long clients' packets should gather, so that they cross the link together.

@@ -296,12 +296,13 @@ void Loop::set_limit(const admin::LimitChange& change) {
 }
 
 Loop::Answer Loop::give_signal(const admin::SignalOrder& signal) {
-  if (!node_.give(signal.order())) throw Error("This machine does not serve just now.");
+  if (!signal.only_asks && !node_.give(signal.order()))
+    throw Error("This machine does not serve just now.");
   const auto& guest = environment_.guest();
   const char* outcome = guest.has_had_signal(signal.id)            ? "given"
                         : guest.unhandled_signal_id() == signal.id ? "unhandled"
                                                                    : "waiting";
-  if (guest.has_had_signal(signal.id))
+  if (!signal.only_asks && guest.has_had_signal(signal.id))
     spdlog::info("An operator has given the server {}, with id {}.", signal.name(), signal.id);
   return [outcome] { return fmt::format(R"({{"outcome": "{}"}})", outcome); };
 }
@@ -350,8 +351,6 @@ Loop::Answer Loop::describe(bool with_histograms) {
           updates = environment_.origin().updates()]() mutable {
     std::ranges::copy(on_files(), std::back_inserter(machine.advice));
     std::ranges::copy(advice_on_mounts(volumes), std::back_inserter(machine.advice));
-    if (std::string advice = launch::advice_on_vdso(); !advice.empty())
-      machine.advice.push_back(std::move(advice));
     machine.outdated_files = updates->replaced().size();
     machine.machine_memory = config::machine_memory();
     return (with_histograms ? admin::measures_json : admin::status_json)(status, machine);

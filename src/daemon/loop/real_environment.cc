@@ -19,6 +19,16 @@ namespace abreast::daemon {
 constexpr const char* kNoRoomForShadow =
     "this machine has too little memory to hold the guest twice";
 
+static bool service_has_started(const config::Config& config, const Credentials& credentials) {
+  try {
+    const auto record =
+        read_record(ConfigWithCredentials(config, credentials).get(), kTryEachMember).record;
+    return record && record->epoch > 0;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 RealEnvironment::RealEnvironment(const config::Config& config, const io::EtcdAccess& access)
     : config_(config),
       port_(config.service, port_options(config)),
@@ -51,10 +61,28 @@ void RealEnvironment::start_guest() {
   link_.end_feed();
   guests_.end_deploy();
   image_.reset();
-  guests_.start(guest_options(config_, port_.mtu()));
+  try {
+    guests_.start(guest_options(config_, port_.mtu()));
+  } catch (const Error& error) {
+    if (!fall_back_on_placeholder()) throw;
+    spdlog::warn(error.what());
+    guests_.start(guest_options(config_, port_.mtu()));
+  }
 }
 
-void RealEnvironment::start_guest_on_files() {
+// A service that has started names its own release, which this machine then finds among its kept
+// files, or is sent. Any guest will do until then.
+bool RealEnvironment::fall_back_on_placeholder() {
+  if (config_.in_fleet() || permit() || guests_.release() == placeholder_release()) return false;
+  if (kept_record().empty() && !service_has_started(config_, upkeep_.credentials())) return false;
+  spdlog::warn(
+      "{} cannot be loaded from this machine's disk, so the service's own copies will be used.",
+      guests_.release().command.empty() ? "The server" : guests_.release().command.front());
+  guests_.choose_placeholder();
+  return true;
+}
+
+bool RealEnvironment::start_guest_on_files() {
   image_.reset();
   discard_shadow();
   const Descriptor files = guest().hand_over_files();
@@ -67,7 +95,14 @@ void RealEnvironment::start_guest_on_files() {
   if (release.id == 0 || restart_watch_.is_as_configured() ||
       std::filesystem::exists(release.command.front(), ignored))
     origin().choose("");
-  guests_.start(std::move(options));
+  try {
+    guests_.start(std::move(options));
+    return true;
+  } catch (const Error& error) {
+    spdlog::warn(error.what());
+    start_guest();
+    return false;
+  }
 }
 
 void RealEnvironment::prepare_next_guest(const replica::NextGuest& next) {

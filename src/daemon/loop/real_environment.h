@@ -55,10 +55,13 @@ class RealEnvironment final : public replica::Environment {
   bool keeps_other_guest_files(const std::string& twins) override {
     return origin().keeps_other(twins);
   }
-  bool fall_back_on_kept_files() override { return origin().fall_back(); }
+  bool fall_back_on_kept_files() override {
+    return origin().fall_back() || fall_back_on_placeholder();
+  }
   replica::Fingerprint guest_fingerprint() override { return guests_.fingerprint(); }
   void seed_guest() override;
   void resume_guest() override { guest().resume(); }
+  wire::Digests guest_digests() override { return guest().digests(); }
   void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) override {
     guest().guard_cut(batch, runaway_threads, deadlocks);
   }
@@ -84,10 +87,12 @@ class RealEnvironment final : public replica::Environment {
   void ask_machine(uint64_t id, const std::string& address) override { link_.ask(id, address); }
   void hang_up() override;
   Duration distance() const override { return link_.distance(); }
+  bool certificate_has_expired() const override { return upkeep_.certificate_has_expired(); }
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override {
     link_.send(channel, message);
   }
   uint64_t control_acknowledged() override { return link_.control_acknowledged(); }
+  bool control_has_ended() const override { return link_.has_ended(replica::Channel::kControl); }
 
   void start_sending_image(uint64_t epoch) override { start_image(Role::kSender, epoch); }
   void throttle_resync(checkpoint::Throttle throttle) override { link_.throttle_resync(throttle); }
@@ -117,6 +122,7 @@ class RealEnvironment final : public replica::Environment {
   void start_feeding(uint64_t epoch) override { link_.start_feeding(image(), epoch); }
   void pace_feed(checkpoint::FeedPace pace) override { link_.pace_feed(pace); }
   replica::Warmth fed_spare() override { return link_.fed_spare(); }
+  std::optional<Buffer> take_spares_message() override { return link_.take_spares_message(); }
 
   void open_store(uint64_t lineage, const std::vector<uint64_t>& ended) override {
     store().open(lineage, ended);
@@ -135,7 +141,7 @@ class RealEnvironment final : public replica::Environment {
     start_image_alone(Role::kLoader);
     guest().note_loading_from_store();
   }
-  void start_guest_on_files() override;
+  bool start_guest_on_files() override;
   void preload_shadow() override;
   void rewind_image() override { link_.command_image({Order::kRewind}); }
   bool log_input(const store::Stretch& stretch, Bytes entries,
@@ -183,6 +189,7 @@ class RealEnvironment final : public replica::Environment {
   RealEnvironment(const config::Config& config, const io::EtcdAccess& access);
 
   void keep_interface() const;
+  bool fall_back_on_placeholder();
   dirty::TrackedImage& image();
   dirty::TrackedImage& joiners_image();
   void start_image(Role role, uint64_t epoch);

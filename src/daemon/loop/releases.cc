@@ -1,20 +1,10 @@
 #include "daemon/loop/releases.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include "base/json_text.h"
 #include "base/random.h"
-#include "base/sync.h"
-#include "daemon/loop/kept_record.h"
-#include "io/disk/whole_transfers.h"
-#include "protocol/replica/service_json.h"
 
 namespace abreast::daemon {
-
-static config::Path release_file(const config::Config& config) {
-  return state_folder() / (config.service.name + ".release");
-}
 
 replica::Release release_in(const config::Guest& guest) {
   return {.command = guest.command, .environment = guest.environment, .cores = guest.cores};
@@ -43,23 +33,7 @@ launch::GuestProcess::Options with_release(launch::GuestProcess::Options options
   return options;
 }
 
-// The command and the environment may hold a password.
-void keep_release(const config::Config& config, const replica::Release& release,
-                  const std::string& files) {
-  const std::string text =
-      json_text(nlohmann::json(replica::Fingerprint{.files = files, .release = release}));
-  const config::Path path = release_file(config);
-  const config::Path draft = config::Path(path).concat(".new");
-  const int flags = O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC;
-  const Descriptor file(or_throw(open(draft.c_str(), flags, 0600), "create " + draft.string()));
-  disk::write_all(file.get(), Buffer(text.begin(), text.end()), draft);
-  sync_to_disk(draft);
-  or_throw(rename(draft.c_str(), path.c_str()), "write " + path.string());
-  sync_to_disk(path.parent_path());
-}
-
-std::optional<replica::Fingerprint> kept_release(const config::Config& config) {
-  return replica::parse_json<replica::Fingerprint>(read_kept_record(release_file(config)));
-}
+// A deploy's id is odd.
+replica::Release placeholder_release() { return {.id = 2, .command = {"/bin/true"}}; }
 
 }  // namespace abreast::daemon

@@ -15,11 +15,7 @@ replica::Release release_as_configured(const config::Config& config);
 launch::GuestProcess::Options with_release(launch::GuestProcess::Options options,
                                            const replica::Release& release);
 
-// Notes on the disk a release that this machine can start from its kept set of that name, for when
-// the program that its settings name has gone. Throws Error.
-void keep_release(const config::Config& config, const replica::Release& release,
-                  const std::string& files);
-// Only `release` and `files` are set.
-std::optional<replica::Fingerprint> kept_release(const config::Config& config);
+// A release that any machine can load, and that no service has. Its guest never runs.
+replica::Release placeholder_release();
 
 }  // namespace abreast::daemon

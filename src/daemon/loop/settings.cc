@@ -69,6 +69,7 @@ replica::Settings replica_settings(const config::Config& config) {
       .heartbeat = config.timing.heartbeat,
       .peer_timeout = config.timing.peer_timeout,
       .guest_timeout = config.timing.guest_timeout,
+      .self_doubt = config::self_doubt(config),
       .drains_fast = config.timing.profile == config::TimingProfile::kFast,
       .lag_limit = config.timing.lag_limit,
       .hold_limit = config.timing.hold_limit};

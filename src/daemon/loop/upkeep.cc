@@ -16,11 +16,20 @@ using Outcome = io::EtcdReply::Outcome;
 
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kEtcdIsGoneAfter = 60s;
+constexpr Duration kLongestElection = 4s;
 constexpr Duration kFirstPauseAfterRefusal = 10s;
 constexpr Duration kLongestPauseAfterRefusal = 60s;
 // The endpoints in use may fall silent, which can't be told from an overload.
 constexpr Duration kPauseAtNewEndpoints = 2s;
 constexpr Duration kRenewNoticeEvery = 2s;  // that etcd may be built anew once more
+// Parts of a certificate's life. One that lasts only days is renewed by a program, before then.
+constexpr int kNoticeIsOneIn = 5;
+constexpr const char* kExpiresSoon =
+    "The link's certificate or its authority expires soon, and then this machine can't pair. Renew "
+    "it.";
+constexpr const char* kHasExpired =
+    "The link's certificate or its authority has expired, so this machine can't pair. Renew it, or "
+    "set the machine's clock right.";
 
 // The other sources can't change while the process runs, or are too costly to ask so often. A pipe
 // gives its key only once.
@@ -83,7 +92,19 @@ std::vector<std::string> Upkeep::look(const std::stop_token& stop) {
   attempt("The link's earlier certificates", [&] { renew_link(latest_.link); });
   attempt("The earlier settings for etcd", [&] { renew_etcd(latest_.arbiter, stop); });
   attempt("The store and its earlier key", [&] { check_storage_key(latest_.storage); });
+  if (auto sentence = watch_expiry()) found.push_back(std::move(*sentence));
   return found;
+}
+
+// Links that are up stay up, so nothing else would show it before a machine had to join.
+std::optional<std::string> Upkeep::watch_expiry() {
+  if (!link_context_) return std::nullopt;
+  const bool has_expired = !link_context_->is_valid_in(0s);
+  if (!certificate_has_expired_.exchange(has_expired) && has_expired) spdlog::warn(kHasExpired);
+  if (has_expired) return kHasExpired;
+  const auto notice =
+      std::min<std::chrono::seconds>(io::kWarnOfExpiry, link_context_->lifetime() / kNoticeIsOneIn);
+  return link_context_->is_valid_in(notice) ? std::nullopt : std::optional(kExpiresSoon);
 }
 
 void Upkeep::check_storage_key(const config::Storage& storage) const {
@@ -101,8 +122,9 @@ void Upkeep::renew_link(const config::Link& link) {
   };
   const Credentials::LinkFiles files{read(link.authority), read(link.certificate), read(link.key)};
   if (files == in_use_.link) return;
-  io::TlsContext context(link);
-  if (users_.link) users_.link(std::move(context));
+  const io::TlsContext context(link);
+  if (users_.link) users_.link(context);
+  link_context_ = context;
   if (in_use_.link) spdlog::info("The link has new certificates.");
   const std::lock_guard lock(mutex_);
   in_use_.link = files;
@@ -173,6 +195,8 @@ void Upkeep::refuse_another_etcd(const io::EtcdAccess& access, const std::string
         "The new ones lead to an etcd without this pair's record, and the old one may yet come "
         "back.");
   }
+  if (may_be_back && !is_agent && Clock::now() < etcd_answered_at_ + kLongestElection)
+    throw Error("The new ones may lead to a copy of etcd, and the old one may yet come back.");
 }
 
 // Other machines may be using that etcd already, and `create` there must learn whom to ask.

@@ -27,10 +27,12 @@ class Upkeep {
   // `config` must outlive it. `access` is what its user has now.
   Upkeep(const config::Config& config, io::EtcdAccess access, Users users);
 
-  // For any thread: a sentence for each new file that can't be used.
+  // For any thread: a sentence for each new file that can't be used, and for a certificate that
+  // expires.
   std::vector<std::string> advice() const;
   // For any thread: those that are in use.
   Credentials credentials() const;
+  bool certificate_has_expired() const { return certificate_has_expired_; }  // likewise
 
  private:
   // Each login costs etcd a slow hash, and a fleet has dozens of processes that would try. So a
@@ -44,6 +46,7 @@ class Upkeep {
 
   void run(const std::stop_token& stop);
   std::vector<std::string> look(const std::stop_token& stop);
+  std::optional<std::string> watch_expiry();
   // These throw Error.
   void check_storage_key(const config::Storage& storage) const;
   void renew_link(const config::Link& link);
@@ -64,6 +67,8 @@ class Upkeep {
   // Changed only under the mutex. The link's are missing at first, as its files may have changed
   // since it read them.
   Credentials in_use_;
+  std::optional<io::TlsContext> link_context_;
+  std::atomic<bool> certificate_has_expired_ = false;
   Time etcd_answered_at_ = Clock::now();
   std::optional<Refusal> refusal_;
   std::optional<Time> notice_posted_at_;  // at an etcd that is not in use

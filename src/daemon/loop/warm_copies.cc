@@ -21,7 +21,8 @@ WarmCopies::WarmCopies(const config::Config& config, const config::Path& program
       program_(program),
       file_(file),
       upkeep_(upkeep),
-      plan_(config.machine.host, uint64_t{config.fleet.warm_mib} << 20, random_number()) {}
+      plan_(config.machine.host, config.link.address.text(), uint64_t{config.fleet.warm_mib} << 20,
+            random_number()) {}
 
 void WarmCopies::keep(io::Etcd& etcd) {
   if (!config_.machine.warm_spare) return;

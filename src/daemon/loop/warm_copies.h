@@ -27,6 +27,7 @@ class WarmCopies {
 
   fleet::Copies states() const;
   std::set<std::string> warm() const;
+  uint64_t room_bytes() const { return plan_.room_bytes(); }
 
  private:
   struct Copy {

@@ -144,27 +144,52 @@ long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int fl
         "shared memory of no file can't grow, nor a private and writable mapping of a file",
         ENOMEM);
   }
+  const bool has_room = window::is_free(address + bytes, new_bytes - bytes);
+  if (!has_room && flags != MREMAP_MAYMOVE) return -ENOMEM;
   // A mapping of one of the machine's files has not followed other programs' writes.
-  const bool stays =
-      !range->file->is_on_disk() && window::is_free(address + bytes, new_bytes - bytes);
-  if (!stays && flags != MREMAP_MAYMOVE) return -ENOMEM;
+  const bool stays = has_room && !range->file->is_on_disk();
+  const bool is_replaced = !stays && flags != MREMAP_MAYMOVE;
   const size_t added = stays ? new_bytes - bytes : new_bytes;
   if (stays) range->offset = range->end_offset();
   size_t needed = range->file->stored_bytes(range->offset, added);
   if (long failure = commit("mremap", needed, false)) return failure;
   const HeldNode file(&range->file->hold());
+  std::optional<SoleCall> sole;  // other threads must not find it half filled
+  if (is_replaced && added > kBytesAtOnce) sole.emplace();
   const long begin =
-      map_anywhere("mremap", stays ? address + bytes : place_with_room_to_grow(added), added);
+      is_replaced
+          ? map_at(address, added, true, false)
+          : map_anywhere("mremap", stays ? address + bytes : place_with_room_to_grow(added), added);
   if (begin < 0) return begin;
   range->begin = begin;
   range->end = begin + added;
   *backed += Stretch(range->begin, range->end);
   if (long failure = map_file(*range, false)) return sys_munmap(begin, added), failure;
-  if (!stays) sys_munmap(address, bytes);
+  if (!stays && !is_replaced) sys_munmap(address, bytes);
   protect_memory(begin, added, range->protection);
   if (!stays) return begin;
   join_mappings_at(begin);
   return address;
+}
+
+// The address of what the last build left, if that has or can grow to have just those bytes; or 0.
+// It must be at `address`, unless that is 0.
+uintptr_t claim_in_place(StoredFile& file, int64_t offset, size_t bytes, uintptr_t address) {
+  const Mapping* left = find_unclaimed_mapping(file.node(), offset, kPageBytes);
+  if (left == nullptr || left->offset != offset || left->end - left->begin > bytes) return 0;
+  if (address != 0 && left->begin != address) return 0;
+  const Stretch stretch(left->begin, left->end);
+  const size_t added = bytes - length(stretch);
+  if (added > 0 && (!window::is_free(stretch.upper(), added) || !within_own_limits(added, 0) ||
+                    find_unclaimed_mapping(file.node(), left->end_offset(), added) != nullptr))
+    return 0;
+  claim_mapping(file.node(), offset, kPageBytes);
+  *backed += stretch;
+  if (added == 0) return stretch.lower();
+  keep_until_call_ends(file);
+  if (grow_file_mapping(stretch.lower(), length(stretch), bytes, 0) > 0) return stretch.lower();
+  sys_munmap(stretch.lower(), length(stretch));
+  return 0;
 }
 
 }  // namespace
@@ -189,17 +214,20 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   if (!fixed && (flags & MAP_32BIT) != 0) {
     return refuse("mmap", "the server's memory lies above 4 GiB", ENOMEM);
   }
-  // What the last build left is given in place if that is what is asked for, and else is copied.
-  while (const Mapping* left =
-             file != nullptr ? claim_mapping(file->node(), offset, bytes) : nullptr) {
-    const Stretch stretch(left->begin, left->end);
-    if (shared && !fixed && protection == kReadWrite && left->offset == offset &&
-        length(stretch) == bytes) {
-      *backed += stretch;
-      return stretch.lower();
-    }
+  // What the last build left goes by way of its file only if the new mapping can't hold it, since
+  // it would then count as a file's.
+  const bool can_hold = file != nullptr && shared && protection == kReadWrite &&
+                        !has_claimed_mapping(file->node(), offset, bytes);
+  if (const uintptr_t kept =
+          can_hold ? claim_in_place(*file, offset, bytes, fixed ? address : 0) : 0)
+    return kept;
+  // A state with pointers needs its old addresses, so whatever is left there must first make way.
+  const bool takes_over = can_hold && (address == 0 || !maps_files(address, bytes));
+  while (const Mapping* left = file != nullptr && !takes_over
+                                   ? claim_mapping(file->node(), offset, bytes)
+                                   : nullptr) {
     keep_until_call_ends(*file);
-    sys_munmap(stretch.lower(), length(stretch));
+    sys_munmap(left->begin, left->end - left->begin);
   }
   bool is_data = !shared && (protection & PROT_WRITE) != 0;
   bool replaces = fixed && window::contains(address, bytes) && window::is_taken(address, bytes);
@@ -243,6 +271,7 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
                         .watched = !shared && (flags & MAP_DENYWRITE) == 0},
                        may_pause);
   }
+  if (failure == 0 && takes_over) drop_unclaimed_mappings(file->node(), offset, offset + bytes);
   if (failure == 0) failure = sys_mprotect(mapped, bytes, protection);
   if (fixed) after_release(bytes);
   if (failure == 0) return mapped;

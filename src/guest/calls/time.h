@@ -7,7 +7,7 @@ namespace abreast::guest {
 
 // libc and others read clocks in the vDSO, with no system call to trap. If [begin, end) is the
 // vDSO, this makes its functions jump to ours. Otherwise it turns every pointer there that leads to
-// one of them, which is quicker, and is all that can be done where Linux has sealed the vDSO.
+// one of them, which is quicker.
 void redirect_vdso(uintptr_t begin, uintptr_t end);
 
 long sys_clock_gettime(clockid_t clock, timespec* reading);

@@ -145,6 +145,37 @@ void move_if_state(std::string_view line) {
   }
 }
 
+// Linux lets nobody change or move a vDSO that it has sealed. This gives a copy of such a one,
+// which is writable, and so moves into the image.
+std::span<uint8_t> copy_sealed_vdso() {
+  const std::string_view map = read_memory_map();
+  const size_t name = map.find("[vdso]\n");
+  if (name == map.npos) return {};
+  const size_t line = map.rfind('\n', name) + 1;
+  uintptr_t begin = 0;
+  uintptr_t end = 0;
+  parse_addresses({map.data() + line, name - line}, begin, end);
+  if (kernel(SYS_mprotect, begin, end - begin, PROT_READ | PROT_EXEC) == 0) return {};
+  auto* copy = reinterpret_cast<uint8_t*>(or_die(
+      kernel(SYS_mmap, 0, end - begin, kReadWrite | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
+      "copy the vDSO"));
+  std::memcpy(copy, reinterpret_cast<void*>(begin), end - begin);
+  return {copy, end - begin};
+}
+
+// A library finds the vDSO by the auxiliary vector, which follows the environment, or by the
+// loader.
+void pass_off_as_vdso(uintptr_t copy, char** environment) {
+  const uintptr_t original = getauxval(AT_SYSINFO_EHDR);
+  for (link_map* object = _r_debug.r_map; object != nullptr; object = object->l_next) {
+    if (object->l_addr == original) object->l_addr = copy;
+  }
+  while (*environment != nullptr) ++environment;
+  auto* entry = reinterpret_cast<Elf64_auxv_t*>(environment + 1);
+  while (entry->a_type != AT_SYSINFO_EHDR) ++entry;
+  entry->a_un.a_val = copy;
+}
+
 // Runs on the machine's stack, so that nothing changes between a copy and its mapping.
 void move_everything() {
   for (std::string_view map = read_memory_map(); !map.empty();) {
@@ -165,7 +196,7 @@ void move_everything() {
 }  // namespace
 
 bool is_vdso(const dl_phdr_info& object) {
-  return reinterpret_cast<uintptr_t>(object.dlpi_phdr) - getauxval(AT_SYSINFO_EHDR) < kPageBytes;
+  return object.dlpi_addr != 0 && object.dlpi_addr == getauxval(AT_SYSINFO_EHDR);
 }
 
 long protect_loaded_memory(uintptr_t address, size_t bytes, int protection) {
@@ -240,9 +271,15 @@ void adopt_image() {
   }
 }
 
-void move_into_image(AdjustMapping adjust) {
+void move_into_image(AdjustMapping adjust, char** environment) {
   adjust_mapping = adjust;
+  const std::span vdso = copy_sealed_vdso();
   call_on_machine_stack(move_everything);
+  if (vdso.empty()) return;
+  // Only now, since `adjust` has had to recognize the pointers to the original.
+  const auto copy = reinterpret_cast<uintptr_t>(vdso.data());
+  pass_off_as_vdso(copy, environment);
+  adjust(copy, copy + vdso.size());
 }
 
 }  // namespace abreast::guest

@@ -11,7 +11,7 @@ namespace abreast::guest {
 // Call once, before any of the server's code has run. Reports the layout in Control. The real
 // mappings never change afterwards. Each may be adjusted first, even if it is read-only.
 using AdjustMapping = void (*)(uintptr_t begin, uintptr_t end);
-void move_into_image(AdjustMapping adjust);
+void move_into_image(AdjustMapping adjust, char** environment);
 
 // For a guest that is to take another's place: maps that one's image in the place of its own, which
 // the host keeps. Each core calls it once, on the machine's stack, when it has done with its start.

@@ -63,6 +63,14 @@ struct OpenedFile {
   Blocks blocks;
 };
 
+// A real descriptor that holds the server's locks on a file: see filesystem/disk/disk_locks.h.
+struct LockedFile {
+  const void* node = nullptr;
+  Digest path{};
+  int fd = 0;
+  bool is_in_image = false;
+};
+
 // The signature of one version of a file on this machine's disk.
 struct SignedFile {
   Digest key{};
@@ -125,6 +133,8 @@ struct Machine {
   uint32_t group;
   std::array<OpenedFile, 16384> opened_files;
   size_t usable_opened_files;
+  std::array<LockedFile, 1024> locked_files;
+  size_t locked_file_count;
   std::array<SignedFile, 16384> signed_files;
   uint64_t file_era;                 // a new one begins whenever this machine has only stood by
   int64_t files_checked_at_ns;       // by the agreed clock

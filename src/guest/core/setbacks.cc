@@ -19,6 +19,8 @@ using Bucket = std::array<uint64_t, 16>;
 std::array<Bucket, 512> had;
 size_t evictions = 0;
 uint8_t failures = 0;
+uint64_t sum_of_paths = 0;
+uint64_t sum_of_files = 0;
 bool was_listening = false;
 bool has_given_up = false;
 
@@ -91,6 +93,8 @@ void note_folder(std::string_view path, uint64_t device) {
 
 void note(Use use, std::string_view path, long result) {
   const uint64_t key = hash_of(path) + static_cast<uint64_t>(use);
+  if (use == Use::kLook) sum_of_paths += key;
+  if (result >= 0) sum_of_files += key;
   Bucket& bucket = had[key % had.size()];
   auto* entry = std::ranges::find(bucket, key);
   if (result >= 0) {
@@ -111,6 +115,8 @@ void note(Use use, std::string_view path, long result) {
   }
 }
 
+void note_contents(uint64_t signature) { sum_of_files += signature; }
+
 void note_failure() {
   if (failures + 1 < wire::Consumed::kGivenUp) ++failures;
 }
@@ -123,10 +129,16 @@ void note_listening(bool is_listening) {
 void forget() {
   update(failures, uint8_t{0});
   update(has_given_up, false);
+  update(sum_of_paths, uint64_t{0});
+  update(sum_of_files, uint64_t{0});
 }
 
 uint8_t count() { return has_given_up ? wire::Consumed::kGivenUp : failures; }
 
 bool lacks_file() { return machine().lost_file != 0; }
+
+uint64_t digest_of_paths() { return sum_of_paths; }
+
+uint64_t digest_of_files() { return sum_of_files; }
 
 }  // namespace abreast::guest::setbacks

@@ -15,6 +15,8 @@ enum class Use : uint8_t { kLook, kOpen };
 
 // `result` is the kernel's answer to the server's use of a path of the machine's.
 void note(Use use, std::string_view path, long result);
+// The server has opened a file of the machine's, whose signature begins with that.
+void note_contents(uint64_t signature);
 // The kernel has shown that folder on that device. A lookup passes each folder on its way.
 void note_folder(std::string_view path, uint64_t device);
 // For a failure that no sound machine has, such as EIO in a read.
@@ -27,5 +29,8 @@ void forget();
 // As in wire::Consumed.
 uint8_t count();
 bool lacks_file();
+// As in wire::Digests.
+uint64_t digest_of_paths();
+uint64_t digest_of_files();
 
 }  // namespace abreast::guest::setbacks

@@ -30,7 +30,10 @@ void sweep(uint64_t begin, uint64_t end) {
 }
 
 void protect(const ProtectionQueue::Entry& entry) {
-  if (entry.bytes > kPageBytes) {
+  if (control().unmaps != 0) {
+    if (!is_noted(entry.address))
+      or_die(kernel(SYS_madvise, entry.address, entry.bytes, MADV_DONTNEED), "unmap pages");
+  } else if (entry.bytes > kPageBytes) {
     sweep(entry.address, entry.address + entry.bytes);
   } else if (!is_noted(entry.address)) {
     uffdio_writeprotect request{.range = {entry.address, kPageBytes},
@@ -43,6 +46,7 @@ void protect(const ProtectionQueue::Entry& entry) {
 }  // namespace
 
 void prepare_for_tracking() {
+  control().can_unmap = 1;
   own_core().userfault_fd =
       std::max(kernel(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK | UFFD_USER_MODE_ONLY), -1L);
   own_core().pagemap_fd =

@@ -47,6 +47,8 @@ uintptr_t border = kWindowEnd;
 Immortal<Stretches> returned;
 // What has been borrowed, and may still hold garbage.
 Immortal<Stretches> blank;
+// What has yet to be adopted.
+Immortal<Stretches> inherited;
 
 uintptr_t server_end() { return std::min(border, kServerEnd); }
 
@@ -180,6 +182,33 @@ void return_borrowed(uintptr_t address, size_t bytes) {
   }
   gauge(Limit::kAddresses).used -= bytes;
   scavenger::add(address, bytes);
+}
+
+std::pair<uintptr_t, size_t> borrowed_after(size_t first_bytes) {
+  return {border, std::max(kWindowEnd - first_bytes, border) - border};
+}
+
+bool inherit_borrowed(uintptr_t address, size_t bytes) {
+  if (address + bytes != border || lower_border(bytes) == 0) return false;
+  *inherited += Stretch(address, address + bytes);
+  gauge(Limit::kAddresses).used += bytes;
+  return true;
+}
+
+bool adopt_inherited(uintptr_t address, size_t bytes) {
+  const Stretch stretch(address, address + bytes);
+  if (!boost::icl::contains(*inherited, stretch)) return false;
+  *inherited -= stretch;
+  *blank += stretch;
+  return true;
+}
+
+void keep_using(uintptr_t address, size_t bytes) { *blank -= Stretch(address, address + bytes); }
+
+void end_inheritance() {
+  for (const Stretch& rest : *inherited) return_borrowed(rest.lower(), length(rest));
+  inherited->clear();
+  for (const Stretch& unused : *blank) scavenger::add(unused.lower(), length(unused));
 }
 
 bool is_unused(uintptr_t page) {

@@ -41,6 +41,15 @@ uintptr_t borrow_blank(size_t bytes);
 void begin_using(uintptr_t address, size_t bytes);
 void stop_using(uintptr_t address, size_t bytes);
 void return_borrowed(uintptr_t address, size_t bytes);
+// All that may have been borrowed, but for the `first_bytes` of all: its address and its size.
+std::pair<uintptr_t, size_t> borrowed_after(size_t first_bytes);
+// For a stretch that the last build had borrowed, and that has been left in the image. Parts of it
+// can then be adopted, blank, and parts of those be kept as they are. The first two give false if
+// the addresses are not to be had. The last returns all the rest.
+bool inherit_borrowed(uintptr_t address, size_t bytes);
+bool adopt_inherited(uintptr_t address, size_t bytes);
+void keep_using(uintptr_t address, size_t bytes);
+void end_inheritance();
 // Whether neither the server nor the runtime has the page.
 bool is_unused(uintptr_t page);
 

@@ -155,18 +155,60 @@ void Contents::allocate(size_t from, size_t to) {
 void Contents::write(Bytes source, size_t offset) {
   allocate(offset, offset + source.size());
   const Stretch pages = pages_of(offset, offset + source.size());
-  if (include(written_, pages, written_file_bytes)) {
-    for (size_t at = pages.lower(); at < pages.upper(); at = end_of(piece_of(at))) {
-      window::begin_using(reinterpret_cast<uintptr_t>(stretch_at(at).data()),
-                          std::min(pages.upper(), end_of(piece_of(at))) - at);
-    }
-  }
+  if (include(written_, pages, written_file_bytes)) for_each_part(pages, window::begin_using);
   for (size_t done = 0; done < source.size();) {
     MutableBytes stretch = stretch_at(offset + done);
     size_t count = std::min(stretch.size(), source.size() - done);
     std::memmove(stretch.data(), &source[done], count);
     done += count;
   }
+}
+
+void Contents::for_each_part(Stretch pages, void (*visit)(uintptr_t, size_t)) const {
+  for (size_t at = pages.lower(); at < pages.upper(); at = end_of(piece_of(at))) {
+    visit(reinterpret_cast<uintptr_t>(stretch_at(at).data()),
+          std::min(pages.upper(), end_of(piece_of(at))) - at);
+  }
+}
+
+bool Contents::lie_within(Stretch addresses) const {
+  for (size_t piece = 0; start_of(piece) < size_; ++piece) {
+    const auto address = reinterpret_cast<uintptr_t>(pieces_[piece]);
+    if (!boost::icl::contains(addresses, Stretch(address, address + bytes_in(piece)))) return false;
+  }
+  return size_ > 0;
+}
+
+void Contents::bequeath(state::Writer& writer) const {
+  writer.add(state::KeptContents{size_},
+             bytes_of(pieces_).first((piece_of(size_ - 1) + 1) * sizeof(uintptr_t)));
+  for (const Stretch& pages : allocated_)
+    writer.add(state::KeptPages{pages.lower(), pages.upper()});
+  for (const Stretch& pages : written_)
+    writer.add(state::KeptPages{pages.lower(), pages.upper(), 1});
+}
+
+bool Contents::inherit(const state::Record& record) {
+  if (record.tag == state::Tag::kKeptPages) {
+    const auto kept = record.as<state::KeptPages>();
+    if (kept.to > whole_pages(size_)) return false;
+    allocate(kept.from, kept.to);
+    const Stretch pages = pages_of(kept.from, kept.to);
+    if (kept.are_written != 0 && include(written_, pages, written_file_bytes))
+      for_each_part(pages, window::keep_using);
+    return true;
+  }
+  if (record.tag != state::Tag::kKeptContents) return record.is_skippable();
+  const size_t size = record.as<state::KeptContents>().size;
+  if (size_ != 0 || size > start_of(kMaxPieces)) return false;
+  Reader addresses(record.tail);
+  for (size_t piece = 0; start_of(piece) < size; ++piece) {
+    const uintptr_t address = addresses.take<uintptr_t>().value_or(0);
+    if (!window::adopt_inherited(address, bytes_in(piece))) return false;
+    pieces_[piece] = reinterpret_cast<uint8_t*>(address);
+  }
+  size_ = size;
+  return true;
 }
 
 }  // namespace abreast::guest

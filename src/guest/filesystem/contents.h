@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "guest/core/stretches.h"
+#include "guest/state_records.h"
 
 namespace abreast::guest {
 
@@ -49,11 +50,18 @@ class Contents {
   // The first offset from there on whose page was ever written, or else size().
   size_t next_written(size_t offset) const;
 
+  // At a deploy the bytes can stay where they are, if the host keeps those `addresses`. Empty
+  // contents in the next guest then take each record, and say whether it made sense.
+  bool lie_within(Stretch addresses) const;
+  void bequeath(state::Writer& writer) const;
+  bool inherit(const state::Record& record);
+
  private:
   static constexpr size_t kMaxPieces = 31;  // 4 TiB
 
   // The contiguous bytes from `offset`, which must be below size().
   MutableBytes stretch_at(size_t offset) const;
+  void for_each_part(Stretch pages, void (*visit)(uintptr_t address, size_t bytes)) const;
   void shrink(size_t bytes);
   uint64_t& total() const;
 

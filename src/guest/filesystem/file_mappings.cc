@@ -32,6 +32,27 @@ void add(Mapping& mapping) {
   by_address->insert(mapping);
 }
 
+void add_unclaimed(Node& file, int64_t offset, uintptr_t begin, uintptr_t end) {
+  auto& mapping = *new Mapping;
+  static_cast<MappedRange&>(mapping) = {.file = &file,
+                                        .begin = begin,
+                                        .end = end,
+                                        .offset = offset,
+                                        .protection = kReadWrite,
+                                        .shared = true,
+                                        .may_write = true,
+                                        .was_writable = true,
+                                        .is_unclaimed = true};
+  file.mappings().push_back(mapping);
+  by_address->insert(mapping);
+}
+
+Mapping* find_mapping(Node& file, int64_t offset, size_t bytes, bool is_unclaimed) {
+  return file.mappings().find([&](const Mapping& mapping) {
+    return mapping.is_unclaimed == is_unclaimed && !mapping.part(offset, offset + bytes).empty();
+  });
+}
+
 void claim(Mapping& mapping) {
   if (!mapping.is_unclaimed) return;
   mapping.is_unclaimed = false;
@@ -258,36 +279,36 @@ long map_file(const MappedRange& range, bool may_pause) {
 bool adopt_mapping(Node& file, int64_t offset, uintptr_t address, size_t bytes) {
   if (!window::is_free(address, bytes)) return false;
   gauge(Limit::kMemory).used += window::take_at(address, bytes);
-  auto& mapping = *new Mapping;
-  static_cast<MappedRange&>(mapping) = {.file = &file,
-                                        .begin = address,
-                                        .end = address + bytes,
-                                        .offset = offset,
-                                        .protection = kReadWrite,
-                                        .shared = true,
-                                        .may_write = true,
-                                        .was_writable = true,
-                                        .is_unclaimed = true};
-  file.mappings().push_back(mapping);
-  by_address->insert(mapping);
+  add_unclaimed(file, offset, address, address + bytes);
   return true;
 }
 
+const Mapping* find_unclaimed_mapping(Node& file, int64_t offset, size_t bytes) {
+  return find_mapping(file, offset, bytes, /*is_unclaimed=*/true);
+}
+
 const Mapping* claim_mapping(Node& file, int64_t offset, size_t bytes) {
-  Mapping* found = file.mappings().find([&](const Mapping& mapping) {
-    return mapping.is_unclaimed && !mapping.part(offset, offset + bytes).empty();
-  });
+  Mapping* found = find_mapping(file, offset, bytes, /*is_unclaimed=*/true);
   if (found != nullptr) claim(*found);
   return found;
 }
 
-void drop_unclaimed_mappings(Node& file) {
-  file.mappings().visit_while([](Mapping& mapping) {
-    gauge(Limit::kMemory).used -= window::give_back(mapping.begin, mapping.end - mapping.begin);
-    by_address->erase(by_address->iterator_to(mapping));
-    delete &mapping;
-    return true;
-  });
+bool has_claimed_mapping(Node& file, int64_t offset, size_t bytes) {
+  return find_mapping(file, offset, bytes, /*is_unclaimed=*/false) != nullptr;
+}
+
+void drop_unclaimed_mappings(Node& file, int64_t from, int64_t to) {
+  while (Mapping* mapping = find_mapping(file, from, to - from, /*is_unclaimed=*/true)) {
+    const MappedRange whole = *mapping;
+    const MutableBytes lost = mapping->part(from, to);
+    const auto begin = reinterpret_cast<uintptr_t>(lost.data());
+    by_address->erase(by_address->iterator_to(*mapping));
+    delete mapping;
+    gauge(Limit::kMemory).used -= window::give_back(begin, lost.size());
+    if (whole.begin < begin) add_unclaimed(file, whole.offset, whole.begin, begin);
+    if (const uintptr_t end = begin + lost.size(); end < whole.end)
+      add_unclaimed(file, whole.offset_of(end), end, whole.end);
+  }
 }
 
 long protect_memory(uintptr_t address, size_t bytes, int protection) {

@@ -32,9 +32,13 @@ long map_file(const MappedRange& range, bool may_pause);
 // Takes pages that the last build left in the image as a shared, writable mapping. False if their
 // addresses are not free. Until it is claimed the mapping doesn't hold its file, and goes with it.
 bool adopt_mapping(Node& file, int64_t offset, uintptr_t address, size_t bytes);
-// One such that has some of those bytes, or null. It is the server's from then on.
+// One such that has some of those bytes, or null. After the second it is the server's.
+const Mapping* find_unclaimed_mapping(Node& file, int64_t offset, size_t bytes);
 const Mapping* claim_mapping(Node& file, int64_t offset, size_t bytes);
-void drop_unclaimed_mappings(Node& file);
+// Whether the server has a mapping of its own of any of those bytes.
+bool has_claimed_mapping(Node& file, int64_t offset, size_t bytes);
+// What they hold of [from, to) is lost.
+void drop_unclaimed_mappings(Node& file, int64_t from = 0, int64_t to = INT64_MAX);
 
 // Like set_protection(), for memory that may map files.
 long protect_memory(uintptr_t address, size_t bytes, int protection);

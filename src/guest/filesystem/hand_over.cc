@@ -10,12 +10,16 @@
 #include "guest/filesystem/claims.h"
 #include "guest/filesystem/tree.h"
 #include "guest/filesystem/volumes.h"
+#include "guest/threads/phase.h"
 #include "guest/volume_stream.h"
 
 namespace abreast::guest {
 namespace {
 
 using Kind = VolumeRecord::Kind;
+
+// Less takes a few milliseconds to copy, and a runtime of any release can take the copy.
+constexpr uint64_t kLeastKeptBytes = 1 << 20;
 
 // Whatever goes wrong, the next guest finds the stream cut short.
 bool has_failed = false;
@@ -41,6 +45,8 @@ void send(VolumeRecord record, std::string_view path = {}, Bytes bytes = {}) {
 
 class Sender {
  public:
+  explicit Sender(state::Writer& writer) : writer_(writer) {}
+
   void send_volume(Node& root) {
     if (tree::path_of(root, path_) != 0) return fail();
     send_node(Kind::kVolume, root);
@@ -111,6 +117,13 @@ class Sender {
         return send(record, path, bytes_in(first->second.view()));
       }
     }
+    const auto holds_bytes = [](const Mapping& mapping) { return mapping.holds_bytes(); };
+    if (node.contents().lie_within(kept_) && node.mappings().find(holds_bytes) == nullptr) {
+      record.status.st_size = 0;
+      send(record, path);
+      node.contents().bequeath(writer_);
+      return writer_.flush();
+    }
     send(record, path);
     const MutableBytes block = machine().file_block;
     for (int64_t at = 0;
@@ -125,6 +138,8 @@ class Sender {
     }
   }
 
+  state::Writer& writer_;
+  const Stretch kept_ = kept_files();
   Path path_;
   size_t levels_left_out_ = 0;  // of `path_`, which has no room for them
   boost::container::map<Node*, KeptPath, std::less<>,
@@ -134,6 +149,13 @@ class Sender {
 
 }  // namespace
 
+// The next guest has borrowed its first thread's stack already.
+Stretch kept_files() {
+  if (!server_has_ended() || written_file_bytes < kLeastKeptBytes) return {};
+  const auto [address, bytes] = window::borrowed_after(kCallStackBytes);
+  return {address, address + bytes};
+}
+
 void hand_over_files(void (*write_state)(state::Writer&)) {
   const std::array<uint64_t, 3> room{gauge(Limit::kFiles).limit, gauge(Limit::kFileNames).limit,
                                      Node::numbers_used()};
@@ -142,7 +164,7 @@ void hand_over_files(void (*write_state)(state::Writer&)) {
                        [](Bytes block) { send({.kind = Kind::kState}, {}, block); });
   write_state(writer);
   writer.flush();
-  Sender sender;
+  Sender sender(writer);
   for (size_t index = 0; Node* root = volumes::root(index); ++index) sender.send_volume(*root);
   sender.send_own_files();
   send({.kind = Kind::kEnd});

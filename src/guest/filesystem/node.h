@@ -126,6 +126,7 @@ class Node : public heap::Allocated,
   long resize(int64_t bytes);
   long allocate(int64_t offset, int64_t end);
   void exempt_from_limit() { contents_.exempt_from_limit(); }
+  Contents& contents() { return contents_; }  // only to hand them over
 
   Mappings& mappings() { return mappings_; }
   bool is_mapped() const { return !mappings_.empty(); }

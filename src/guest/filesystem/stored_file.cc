@@ -8,9 +8,11 @@
 #include "guest/files/transfer.h"
 #include "guest/files/waiting.h"
 #include "guest/filesystem/disk/disk.h"
+#include "guest/filesystem/disk/disk_locks.h"
 #include "guest/filesystem/inotify.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/bad_pointers.h"
+#include "guest/threads/inner_waits.h"
 #include "guest/threads/long_call.h"
 
 namespace abreast::guest {
@@ -127,6 +129,7 @@ StoredFile::~StoredFile() {
   node_.record_locks.unlock_all(this);
   node_.whole_locks.unlock_all(this);
   if (node_.is_on_disk()) {
+    disk_locks::follow(node_);
     node_.origin().count_open(-1);
     if (!node_.origin().open_link.is_linked()) node_.drop_copy();
   }
@@ -155,7 +158,9 @@ long StoredFile::serve_fcntl(int command, long argument) {
 
 // A POSIX lock is the process's, and goes when any descriptor of its file is closed.
 void StoredFile::on_close() {
-  if ((idle_flags_ & O_PATH) == 0) node_.record_locks.unlock_all(nullptr);
+  if ((idle_flags_ & O_PATH) != 0) return;
+  node_.record_locks.unlock_all(nullptr);
+  if (node_.is_on_disk()) disk_locks::follow(node_);
 }
 
 long StoredFile::lock_whole(int operation) {
@@ -195,6 +200,8 @@ long StoredFile::lock_records(int command, struct flock& request) {
   }
   auto held = node_.record_locks.find_conflict(wanted);
   request.l_type = F_UNLCK;
+  if (!held && node_.is_on_disk())
+    request = disk_locks::find_conflict(node_, wanted).value_or(request);
   if (!held) return 0;
   request = {.l_type = held->type,
              .l_whence = SEEK_SET,
@@ -204,10 +211,26 @@ long StoredFile::lock_records(int command, struct flock& request) {
   return 0;
 }
 
+// Nothing tells when another program lets go, so this looks again and again.
+long StoredFile::set_lock_on_disk(RangeLocks& locks, const RangeLocks::Range& range, bool wait) {
+  constexpr int64_t kLookEveryNs = 10 * kMillisecond;
+  for (;;) {
+    long result = locks.find_conflict(range) ? -EAGAIN : 0;
+    if (result == 0 && range.type != F_UNLCK) result = disk_locks::take(node_, locks, range);
+    if (result == 0) locks.set(range, false);
+    disk_locks::follow(node_);
+    if (result != -EAGAIN) return result;
+    if (!wait) return spend(Effort::kGlance), result;
+    std::optional<inner_waits::PausedCall> paused;  // the twin's machine may have no such program
+    if (!locks.find_conflict(range)) paused.emplace();
+    if (suspend_until(after(kLookEveryNs)) == Woken::kBySignal) return -ERESTART;
+  }
+}
+
 // Another thread may close the file while this one waits.
 long StoredFile::set_lock(RangeLocks& locks, const RangeLocks::Range& range, bool wait) {
   ++descriptor_count;
-  long result = locks.set(range, wait);
+  long result = node_.is_on_disk() ? set_lock_on_disk(locks, range, wait) : locks.set(range, wait);
   if (descriptor_count == 1 && range.owner == nullptr) {
     on_close();
     result = -EBADF;

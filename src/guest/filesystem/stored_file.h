@@ -37,6 +37,7 @@ class StoredFile : public File {
  private:
   int64_t start_of(int whence) const;
   long lock_records(int command, struct flock& request);
+  long set_lock_on_disk(RangeLocks& locks, const RangeLocks::Range& range, bool wait);
   long set_lock(RangeLocks& locks, const RangeLocks::Range& range, bool wait);
 
   Node& node_;

@@ -44,6 +44,18 @@ class Filler {
   ~Filler() {
     for (size_t index = 0; index < kLifted.size(); ++index)
       gauge(kLifted[index]).limit = limits_[index];
+    if (is_from_guest_) window::end_inheritance();
+  }
+
+  bool has_begun() const { return latest_ != nullptr; }
+
+  // For the latest file.
+  void take_kept_contents(Bytes block) {
+    for (Reader reader(block); !reader.done();) {
+      const auto record = state::take_record(reader);
+      if (!record || !latest_->contents().inherit(*record))
+        give_up("the last build's files came damaged");
+    }
   }
 
   long take(const VolumeRecord& record, std::string_view path, std::string_view text) {
@@ -119,7 +131,8 @@ void fill(void (*take_state)(Bytes)) {
     if (record.kind == Kind::kEnd) return;
     if (record.kind == Kind::kFailure) give_up(text);
     if (record.kind == Kind::kState) {
-      take_state({machine().file_block.data(), text.size()});
+      const Bytes block(machine().file_block.data(), text.size());
+      filler.has_begun() ? filler.take_kept_contents(block) : take_state(block);
     } else if (filler.take(record, path, text) != 0) {
       give_up("its volumes have no room. Raise guest.files_mib or guest.max_file_names");
     }

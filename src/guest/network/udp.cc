@@ -253,7 +253,8 @@ void begin_batch(const wire::Batch& batch) {
   // What the server has yet to read, another replica may have acted on already.
   if ((batch.flags & wire::Batch::kRevived) != 0)
     for_each_socket([](UdpSocket& socket) { socket.discard_unread(); });
-  if ((batch.flags & wire::Batch::kResend) != 0) open_queries::ask_again();
+  if ((batch.flags & (wire::Batch::kResend | wire::Batch::kSwitchedOver)) != 0)
+    open_queries::ask_again();
 }
 
 void receive(const wire::Tuple& tuple, Bytes payload, int error) {

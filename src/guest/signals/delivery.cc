@@ -73,10 +73,7 @@ void deliver(const siginfo_t& details, Frame* frame) {
   int signal = details.si_signo;
   if (is_ignored(signal)) return;
   if (action_for(signal).is_default()) {
-    // A handler may raise an operator's signal again, as Go's does.
-    for (int operators : {SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGQUIT}) {
-      if (signal == operators) end_server_if_told(128 + signal);
-    }
+    if (signal == SIGTERM || is_rehearsing) end_server_if_told(128 + signal);
     die_of_signal(signal);
   }
 
@@ -97,6 +94,7 @@ void deliver(const siginfo_t& details, Frame* frame) {
 }
 
 void handle_fault(Frame& frame) {
+  if (is_rehearsing && is_fatal(frame.signal)) end_server_if_told(128 + frame.signal);
   siginfo_t details{.si_signo = frame.signal, .si_code = frame.code};
   details.si_addr = frame.address;
   const auto page = reinterpret_cast<uintptr_t>(frame.address) / kPageBytes * kPageBytes;
@@ -162,6 +160,11 @@ uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer) {
   bool moves = (action_for(signal).flags & SA_ONSTACK) != 0 && stack.ss_size > 0 &&
                !is_on_alternate_stack(stack_pointer);
   return moves ? reinterpret_cast<uintptr_t>(stack.ss_sp) + stack.ss_size : stack_pointer;
+}
+
+bool is_fatal(int fault) {
+  return !action_for(fault).has_handler() ||
+         (interrupted_thread().signals.blocked & bit_of_signal(fault)) != 0;
 }
 
 void die_of_signal(int signal) {

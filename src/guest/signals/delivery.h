@@ -63,5 +63,7 @@ Frame* leave_frame(Frame& frame, long result);
 uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer);
 // Has the real kernel end the process.
 [[noreturn]] void die_of_signal(int signal);
+// Whether Linux would end the server for that fault of the interrupted thread's.
+bool is_fatal(int fault);
 
 }  // namespace abreast::guest

@@ -11,6 +11,7 @@
 #include "guest/core/processor.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/signals.h"
+#include "guest/threads/phase.h"
 #include "guest/threads/turns.h"
 #include "guest/threads/watchdog.h"
 
@@ -124,11 +125,6 @@ void on_child(int signal, siginfo_t* details, void* context) {
   if (details->si_code <= 0) drop_stray_signal(signal, details, context);
 }
 
-bool is_fatal(int fault) {
-  return !action_for(fault).has_handler() ||
-         (interrupted_thread().signals.blocked & bit_of_signal(fault)) != 0;
-}
-
 void on_fault(int signal, siginfo_t* details, void* context) {
   // Only the kernel can give a positive code.
   if (details->si_code <= 0) return drop_stray_signal(signal, details, context);
@@ -157,7 +153,7 @@ void on_fault(int signal, siginfo_t* details, void* context) {
   const bool of_data = (signal == SIGSEGV || signal == SIGBUS) &&
                        reinterpret_cast<greg_t>(details->si_addr) != registers[REG_RIP];
   if (machine().in_runtime && machine().core == 0 && of_data && abandon_call(registers)) return;
-  if (machine().in_runtime || is_fatal(signal)) die_of_signal(signal);
+  if (machine().in_runtime || (is_fatal(signal) && !is_rehearsing)) die_of_signal(signal);
   divert(context, {.cause = Frame::Cause::kFault,
                    .signal = signal,
                    .code = details->si_code,
@@ -189,7 +185,7 @@ Frame* serve_store(Frame& frame) {
     frame.cause = Frame::Cause::kNone;
     return leave_frame(frame, 0);
   }
-  if (is_fatal(frame.signal)) die_of_signal(frame.signal);
+  if (is_fatal(frame.signal) && !is_rehearsing) die_of_signal(frame.signal);
   frame.cause = Frame::Cause::kFault;
   return frame.push_below(stack_for_handler(frame.signal, frame.registers[REG_RSP]));
 }

@@ -3,6 +3,7 @@
 #include "guest/core/gauges.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
+#include "guest/filesystem/hand_over.h"
 #include "guest/signals/signals.h"
 #include "guest/succession/descriptor_store.h"
 #include "guest/succession/memory_files.h"
@@ -54,6 +55,7 @@ void remember_signal(uint64_t id) {
 // The host rolls the guest back afterwards, so its process must outlast the server's end.
 void rehearse_signal(int signal) {
   if (is_unhandled(signal)) return;
+  is_rehearsing = true;
   server_phase = ServerPhase::kEnding;
   send_from_manager(signal);
 }
@@ -88,6 +90,11 @@ void take_holder(const state::Record& record) {
   if (latest_file != nullptr) let_go_of(*std::exchange(latest_file, nullptr));
 }
 
+void take_kept_files(const state::KeptFiles& kept) {
+  if (!window::inherit_borrowed(kept.address, kept.bytes))
+    give_up("the addresses of the last build's files are taken");
+}
+
 // False if the tag is unknown.
 bool take(const state::Record& record) {
   switch (record.tag) {
@@ -102,6 +109,8 @@ bool take(const state::Record& record) {
       return take_limit(record), true;
     case Tag::kSignal:
       return remember_signal(record.as<state::Signal>().id), true;
+    case Tag::kKeptFiles:
+      return take_kept_files(record.as<state::KeptFiles>()), true;
     case Tag::kFile:
       return latest_file = &memory_files::restore(record.as<state::File>()), true;
     case Tag::kFileData:
@@ -168,6 +177,9 @@ void publish() {
   if (!server_has_ended()) return;
   Bequest bequest{.exit_status = server_exit_status,
                   .refused_descriptors = descriptor_store::refusals()};
+  if (const Stretch files = kept_files(); !is_empty(files))
+    bequest.kept[bequest.kept_count++] = {files.lower(), window::offset_of(files.lower()),
+                                          length(files)};
   descriptor_store::for_each([&](const Stored& stored) {
     if (stored.file.kind == File::Kind::kSocket) return void(++bequest.stored_sockets);
     ++bequest.stored_files;
@@ -184,6 +196,8 @@ void bequeath(state::Writer& writer) {
   publish();
   writer.add(describe_clock());
   writer.add(describe_entropy());
+  if (const Stretch files = kept_files(); !is_empty(files))
+    writer.add(state::KeptFiles{files.lower(), length(files)});
   write_limits(writer);
   for (uint64_t id : signal_ids) writer.add(state::Signal{id});
   tcp::hand_over_unstored(tcp::only_stack(), writer);

@@ -277,6 +277,9 @@ void Connection::settle() {
     unsent.clear();
     flush_link.unlink();
     if (wire::is_dialled(incarnation())) stack().dialler.free_port(*this);
+    // First, so that the host has an offset for the tuple all the time.
+    Connection* other = stack().table.find_beside(*this);
+    if (other != nullptr && other->block.is_syn_received()) stack().output.claim_tuple(*other);
     stack().table.remove(*this);
     notify(EPOLLHUP);
   }

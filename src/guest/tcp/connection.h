@@ -144,13 +144,14 @@ class Connection final : public TcpSocket {
   uint8_t retransmissions : 7 = 0;
   bool has_reopened : 1 = false;  // the client's window, since it last acknowledged anything
   uint8_t unanswered_checks = 0;
-  uint16_t has_met_false_syn : 1 = false;  // see supersedes()
+  uint16_t has_met_false_syn : 1 = false;  // see seems_to_supersede()
   uint16_t backoff : 4 = 0;                // these four are round_trip.h's
   uint16_t has_round_trip : 1 = false;
   uint16_t timed_segment_was_repeated : 1 = false;
   uint16_t timed_segment_met_failure : 1 = false;
   uint16_t unearned_repeats : 3 = 0;  // by its timer: see credit_acknowledged()
   uint16_t reported_awaits_room : 1 = false;
+  uint16_t has_shared_tuple : 1 = false;  // see wire::OutPacket::kBesideAnother
   int64_t retransmit_at_ns = kNever;
   int64_t acknowledge_at_ns = kNever;
   int64_t quiet_since_ns = 0;

@@ -10,10 +10,13 @@ namespace {
 constexpr uint16_t kAssumedMss = 536;  // RFC 9293, 3.7.1
 constexpr int kLeastMss = 48;
 
-void open_block(Connection& connection, State state) {
-  const uint32_t initial = injecting(Inject::kStack)
-                               ? injected_below(UINT32_MAX)
-                               : keyed_hash(HashUse::kInitialSequence, connection.incarnation());
+uint32_t choose_start(const Connection& connection) {
+  return injecting(Inject::kStack)
+             ? injected_below(UINT32_MAX)
+             : keyed_hash(HashUse::kInitialSequence, connection.incarnation());
+}
+
+void open_block(Connection& connection, State state, uint32_t initial) {
   connection.has_pcb = true;
   connection.written_end = initial + 1;
   connection.block = {.state = state,
@@ -50,14 +53,15 @@ uint16_t own_mss() {
 }
 
 void answer_syn(Connection& connection, const Segment& syn) {
-  open_block(connection, State::kSynReceived);
+  open_block(connection, State::kSynReceived,
+             connection.has_shared_tuple ? syn.acknowledgement : choose_start(connection));
   take_syn(connection, syn);
   add_segment(connection, 0, wire::kSyn | wire::kAck);
   send_due(connection);
 }
 
 void send_syn(Connection& connection) {
-  open_block(connection, State::kSynSent);
+  open_block(connection, State::kSynSent, choose_start(connection));
   connection.block.peer_window = UINT16_MAX;
   add_segment(connection, 0, wire::kSyn);
   send_due(connection);

@@ -59,12 +59,12 @@ void open_connection(Stack& stack, const Segment& syn, wire::Incarnation incarna
   stack.timers.arm_for_transmission(*connection);
 }
 
-// Whether the SYN shows that the client has given the connection up, with a RST that died with the
-// primary. A challenge would cost that client another second, on top of the failure's.
+// Whether the client seems to have given the connection up, with a RST that died with the primary.
+// A challenge would cost that client another second, on top of the failure's.
 //
-// The proof is the client's own clock (RFC 6191), which a forger off the path would have to guess.
-// A connection allows one guess.
-bool supersedes(const Segment& syn, Connection& existing) {
+// The sign is the client's own clock (RFC 6191). It rules out an old duplicate, to which a SYN-ACK
+// could make a NAT forget the connection's numbers. A connection allows one guess.
+bool seems_to_supersede(const Segment& syn, Connection& existing) {
   const auto timestamp = syn.timestamp();
   if (!timestamp || existing.has_met_false_syn || syn.sequence + 1 == existing.block.received_end ||
       now_ns() > existing.stack().sender.last_resend_ns() + kRedialsFollowFailureForNs) {
@@ -76,19 +76,21 @@ bool supersedes(const Segment& syn, Connection& existing) {
 }
 
 // A SYN that is challenged is never answered later. The client's RST has closed its entry in any
-// NAT on the way, and only another SYN opens one.
+// NAT on the way, and only another SYN opens one. A forger may know the client's clock, so a SYN
+// that seems to supersede a connection opens a successor beside it, and ends nothing.
 void receive_syn(Stack& stack, const Segment& syn, wire::Incarnation incarnation,
                  Connection* existing) {
   if (existing != nullptr) {
-    const bool was_in_time_wait = existing->block.in_time_wait();
-    const bool is_over = was_in_time_wait || (incarnation != 0 && supersedes(syn, *existing));
-    if (!is_over && !existing->block.is_syn_received()) return challenge(*existing);
+    const ControlBlock& block = existing->block;
+    const bool is_new =
+        block.in_time_wait() || (incarnation != 0 && seems_to_supersede(syn, *existing));
+    if (!is_new && !block.is_syn_received()) return challenge(*existing);
     Focus focus(*existing);
-    if (!is_over) {
-      if (syn.sequence + 1 == existing->block.received_end) take_timestamp(*existing, syn);
+    if (!is_new) {
+      if (syn.sequence + 1 == block.received_end) take_timestamp(*existing, syn);
       return retransmit(*existing);
     }
-    existing->abort(was_in_time_wait ? 0 : reset_error(*existing), false);
+    if (block.in_time_wait() || block.is_syn_received()) existing->abort(0, false);
   }
   if (incarnation != 0) open_connection(stack, syn, incarnation);
 }
@@ -226,6 +228,24 @@ void receive_rejection(Connection& connection, const Segment& notice) {
   connection.abort(static_cast<int>(notice.sequence), false);
 }
 
+// Which of two connections on one tuple the segment is for. Only one who has heard the successor's
+// SYN-ACK can complete its handshake, and that ends the older connection.
+Connection& choose_between(Connection& first, Connection& second, const Segment& segment) {
+  Connection& successor = first.block.is_syn_received() ? first : second;
+  Connection& older = first.block.is_syn_received() ? second : first;
+  if (segment.is_icmp()) return older;
+  if (segment.has(wire::kSyn)) return segment.has(wire::kAck) ? older : successor;
+  if (segment.has(wire::kRst))
+    return is_true_reset(successor, segment.sequence) ? successor : older;
+  if (!segment.has(wire::kAck) || !has_plausible_ack(successor, segment) ||
+      !is_in_window(successor.block, segment)) {
+    return older;
+  }
+  Focus focus(older);
+  older.abort(older.block.in_time_wait() ? 0 : reset_error(older), false);
+  return successor;
+}
+
 }  // namespace
 
 void receive(Stack& stack, const wire::InPacket& record, Bytes packet, uint64_t hash) {
@@ -235,9 +255,15 @@ void receive(Stack& stack, const wire::InPacket& record, Bytes packet, uint64_t 
   if (wire::is_mount(segment.tuple.client) && !mounts::note_segment(stack.ports, segment.tuple))
     return;
   Connection* connection = stack.table.find(segment.tuple, hash);
+  bool has_its_offset = connection != nullptr && record.incarnation == connection->incarnation();
+  if (connection != nullptr && connection->has_shared_tuple) [[unlikely]] {
+    if (record.incarnation == 0) return;
+    has_its_offset = true;  // even if the host has yet to hear that a successor has the tuple
+    if (Connection* other = stack.table.find_beside(*connection))
+      connection = &choose_between(*connection, *other, segment);
+  }
   if (segment.is_icmp()) [[unlikely]] {
-    bool known = connection != nullptr && record.incarnation == connection->incarnation();
-    if (!known) return;
+    if (!has_its_offset) return;
     const bool has_errno = segment.window() == 0 && segment.sequence != 0;
     has_errno ? receive_rejection(*connection, segment) : receive_too_big(*connection, segment);
   } else if (segment.has(wire::kSyn) && !segment.has(wire::kAck)) {
@@ -245,7 +271,7 @@ void receive(Stack& stack, const wire::InPacket& record, Bytes packet, uint64_t 
       receive_syn(stack, segment, record.incarnation, connection);
   } else if (connection == nullptr) {
     if (record.incarnation == 0) reset_stray(stack, segment);
-  } else if (record.incarnation == connection->incarnation()) {
+  } else if (has_its_offset) {
     receive_on(*connection, segment);
   } else {
     chance::note_unrepeatable();  // a host that was less far ahead would have known its name

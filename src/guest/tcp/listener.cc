@@ -82,7 +82,7 @@ void Listener::take_queue_of(Listener& other) {
 
 void Listener::stop_listening() {
   if (std::exchange(listening_, false) && bound_link.is_linked() && !is_stand_in &&
-      server_phase != wire::ServerPhase::kServing) {
+      server_phase != wire::ServerPhase::kServing && !is_rehearsing) {
     auto* stand_in = new Listener(state::Listener{
         address_.value, port_, state::Listener::kListening | state::Listener::kReachable});
     stand_in->is_stand_in = true;

@@ -87,8 +87,20 @@ void Output::send_segment(Connection& connection, uint32_t sequence, uint8_t fla
   const bool is_drawn = precedes(sequence, block.sent_end) && !repeats_are_unasked_ &&
                         (!payload.empty() || block.is_syn_received());
   if (is_drawn && !afford_repeat(connection, payload.size())) return;
-  const uint8_t record_flags = is_drawn ? wire::OutPacket::kDrawn : 0;
+  uint8_t record_flags = is_drawn ? wire::OutPacket::kDrawn : 0;
   if ((flags & wire::kSyn) == 0) return send_on(connection, record_flags, sequence, flags, payload);
+  if (connection.stack().table.find_beside(connection) != nullptr)
+    record_flags |= wire::OutPacket::kBesideAnother;
+  send_syn(connection, record_flags, sequence, flags);
+}
+
+void Output::claim_tuple(Connection& successor) {
+  send_syn(successor, 0, successor.block.acknowledged_end, wire::kSyn | wire::kAck);
+}
+
+void Output::send_syn(Connection& connection, uint8_t record_flags, uint32_t sequence,
+                      uint8_t flags) {
+  const ControlBlock& block = connection.block;
   std::array<uint8_t, 8> options{wire::kOptionMss,         4, 0, 0, wire::kOptionNothing,
                                  wire::kOptionWindowShift, 3, 0};
   wire::store16(&options[2], handshake::own_mss());

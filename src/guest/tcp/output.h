@@ -26,6 +26,8 @@ class Output {
 
   // One that takes up sequence numbers. Call it before SND.NXT moves.
   void send_segment(Connection& connection, uint32_t sequence, uint8_t flags, Bytes payload);
+  // From now on the host names the tuple's segments for it: see wire::OutPacket::kBesideAnother.
+  void claim_tuple(Connection& successor);
   // It changes nothing in the connection. One that is dialling has nothing to acknowledge, and
   // sends none.
   void send_empty_segment(Connection& connection, EmptySegment kind);
@@ -51,6 +53,7 @@ class Output {
                    const Contents& contents);
   void send_on(Connection& connection, uint8_t record_flags, uint32_t sequence, uint8_t flags,
                Bytes tail);
+  void send_syn(Connection& connection, uint8_t record_flags, uint32_t sequence, uint8_t flags);
 
   uint16_t next_packet_id_ = 0;
   bool repeats_are_unasked_ = false;

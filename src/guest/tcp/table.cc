@@ -69,6 +69,15 @@ Connection* Table::find(const wire::Tuple& tuple, uint64_t hash) const {
   return connection;
 }
 
+Connection* Table::find_beside(const Connection& connection) const {
+  if (!connection.has_shared_tuple) [[likely]]
+    return nullptr;
+  Connection* other = bucket_of(connection.tuple);
+  while (other != nullptr && (other == &connection || other->tuple != connection.tuple))
+    other = other->next;
+  return other;
+}
+
 Connection* Table::add(const wire::Tuple& tuple, wire::Incarnation incarnation) {
   return make_room() ? &add_regardless(tuple, incarnation) : nullptr;
 }
@@ -79,7 +88,10 @@ Connection& Table::add_regardless(const wire::Tuple& tuple, wire::Incarnation in
   connection.tuple = tuple;
   connection.entropy.name = incarnation;
   connection.in_table = true;
-  connection.next = std::exchange(bucket_of(tuple), &connection);
+  const uint64_t hash = hash_of(tuple);
+  if (Connection* other = find(tuple, hash))
+    noted(*other).has_shared_tuple = connection.has_shared_tuple = true;
+  connection.next = std::exchange(bucket_at(hash), &connection);
   ++gauge(Limit::kConnections).used;
   half_open_.push_back(connection);
   ++gauge(Limit::kHalfOpen).used;

@@ -14,6 +14,8 @@ class Table {
   Connection*& bucket_at(uint64_t hash) const { return heads_[hash & (heads_.size() - 1)]; }
   Connection* find(const wire::Tuple& tuple, uint64_t hash) const;
   Connection* find(const wire::Tuple& tuple) const { return find(tuple, hash_of(tuple)); }
+  // The other that has its tuple, or null. Of two such, exactly one is half-open: the successor.
+  Connection* find_beside(const Connection& connection) const;
   // The first connection of each bucket, or null. The others follow by `next`.
   std::span<Connection* const> buckets() const { return heads_; }
   template <typename Visit>

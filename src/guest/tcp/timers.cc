@@ -112,13 +112,20 @@ int64_t next_check_ns(const Connection& connection) {
          (first ? patience->first_check_s : patience->later_checks_s) * kSecond;
 }
 
-void check_lifetime(Connection& connection) {
+// The server may have asked for less patience than a backlog lasts, in which the ACK is waiting.
+int checks_borne(const Connection& connection, const Patience& patience, bool backlog) {
+  constexpr int kBacklogExcusesForS = 120;
+  if (!backlog || !connection.held || patience.later_checks_s == 0) return patience.checks;
+  return std::max(patience.checks, kBacklogExcusesForS / patience.later_checks_s);
+}
+
+void check_lifetime(Connection& connection, bool backlog) {
   Focus focus(connection);
   const std::optional<Patience> patience = patience_with(connection);
   if (!patience || next_check_ns(connection) > now_ns()) return;
   connection.quiet_since_ns = now_ns();
   if (connection.deferred) return Listener::admit(connection);
-  if (connection.unanswered_checks++ >= patience->checks) {
+  if (connection.unanswered_checks++ >= checks_borne(connection, *patience, backlog)) {
     connection.abort(connection.block.in_time_wait() ? 0 : ETIMEDOUT,
                      connection.held && !connection.dialling());
   } else if (connection.held && connection.outstanding() == 0) {
@@ -300,7 +307,7 @@ void Timers::schedule_lifetime_check(Connection& connection) {
 
 void Timers::fire(Stack& stack, bool backlog) {
   transmission_wheel_.advance([&](Connection& each) { check_transmission(each, backlog); });
-  lifetime_wheel_.advance(check_lifetime);
+  lifetime_wheel_.advance([&](Connection& each) { check_lifetime(each, backlog); });
   roll_call_.advance(stack, backlog);
 }
 

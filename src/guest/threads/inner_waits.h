@@ -3,6 +3,9 @@
 // house beside it.
 #pragma once
 
+#include <array>
+#include <string_view>
+
 #include "guest/core/clock.h"
 #include "guest/threads/thread.h"
 
@@ -36,12 +39,12 @@ inline uintptr_t sum_of_awaited_keys = 0;  // of each Interest
 // A thread that has missed one waits just where its twin does.
 inline size_t wake_up_count = 0;
 
-// See wire::Consumed. One thread more always gives another digest.
-inline uint8_t may_hang_unseen() {
-  constexpr size_t kPrime = 127;
-  if (thread_count <= 1 && deaf_thread_count == 0) return 0;
-  return 2 + thread_count % 2 * kPrime +
-         (sum_of_awaited_keys + wake_up_count + deaf_thread_count + thread_count) % kPrime;
+// See wire::Consumed and wire::Digests.
+inline bool may_hang_unseen() { return thread_count > 1 || deaf_thread_count > 0; }
+inline uint64_t digest() {
+  const std::array<uint64_t, 4> parts{sum_of_awaited_keys, wake_up_count, deaf_thread_count,
+                                      thread_count};
+  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(parts.data()), sizeof parts});
 }
 
 // Nothing can ever wake the server: each thread waits for another, and no timer is set. Only an

@@ -7,6 +7,8 @@ namespace abreast::guest {
 
 inline wire::ServerPhase server_phase = wire::ServerPhase::kServing;
 inline int server_exit_status = 0;  // as a shell shows it
+// The host will roll the guest back, so not even a crash of the server may end its process.
+inline bool is_rehearsing = false;
 
 inline bool server_has_ended() { return server_phase == wire::ServerPhase::kEnded; }
 

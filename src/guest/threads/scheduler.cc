@@ -163,6 +163,8 @@ void finish_batch(int64_t deadline_ns, size_t runaway_threads) {
   int64_t next_ns = std::min({deadline_ns, hooks.next_timer_ns(), next_timer_ns()});
   while (open_count > 0) report_oldest(next_ns, runaway_threads);
   if (!at_cut()) return;
+  control().digests = {inner_waits::digest(), setbacks::digest_of_paths(),
+                       setbacks::digest_of_files()};
   park(hooks.after_cut);
   cores::load_local_storage(running_thread->local_storage);  // it may be the twin's thread now
   publish_progress();

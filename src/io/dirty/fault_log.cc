@@ -1,10 +1,10 @@
 #include "io/dirty/fault_log.h"
 
 #include <sys/ioctl.h>
-#include <sys/syscall.h>
 
 #include <atomic>
 
+#include "io/dirty/fault_events.h"
 #include "protocol/checkpoint/page.h"
 
 namespace abreast::dirty {
@@ -17,27 +17,12 @@ constexpr const char* kAction =
 constexpr const char* kLocking =
     "lock memory for the log of the guest's page faults, which needs a higher LimitMEMLOCK";
 
-// The event that counts all faults comes before the kernel deals with one. A page protected on
-// hearing of that could be unprotected again by the very same fault, and never be heard of.
-Descriptor open_event(pid_t pid, uint64_t which) {
-  perf_event_attr event{};
-  event.size = sizeof event;
-  event.type = PERF_TYPE_SOFTWARE;
-  event.config = which;
-  event.sample_period = 1;
-  event.sample_type = PERF_SAMPLE_IP | PERF_SAMPLE_ADDR;
-  event.watermark = 1;
-  event.wakeup_watermark = FaultLog::kUsualRingBytes;  // nobody sleeps on it
-  long fd = syscall(SYS_perf_event_open, &event, pid, -1, -1, PERF_FLAG_FD_CLOEXEC);
-  return Descriptor(static_cast<int>(acquire(fd, kAction)));
-}
-
 }  // namespace
 
 FaultLog::FaultLog(pid_t pid, size_t ring_bytes)
     : ring_bytes_(ring_bytes),
-      minor_(open_event(pid, PERF_COUNT_SW_PAGE_FAULTS_MIN)),
-      major_(open_event(pid, PERF_COUNT_SW_PAGE_FAULTS_MAJ)),
+      minor_(acquire(open_fault_event(pid, FaultKind::kMinor), kAction)),
+      major_(acquire(open_fault_event(pid, FaultKind::kMajor), kAction)),
       ring_(checkpoint::kPageBytes + ring_bytes, minor_.get(), kLocking) {
   or_throw(ioctl(major_.get(), PERF_EVENT_IOC_SET_OUTPUT, minor_.get()), kAction);
 }

@@ -38,8 +38,23 @@ void FeedThread::let_go_of_shadow() {
   const std::lock_guard step(stepping_);
 }
 
+void FeedThread::send(std::initializer_list<Bytes> message) {
+  Buffer whole;
+  for (Bytes part : message) append(whole, part);
+  if (!to_spare_.post(std::move(whole))) stop();
+}
+
+void FeedThread::exchange_messages(io::TlsStream& stream) {
+  while (const std::optional<Buffer> message = to_spare_.take()) stream.send({*message});
+  stream.flush();
+  while (const std::optional<Bytes> message = stream.receive()) {
+    if (!from_spare_.post(Buffer(message->begin(), message->end())))
+      throw Error("it said too much");
+  }
+  if (stream.broken()) throw Error(stream.broken_reason());
+}
+
 void FeedThread::run(TrackedImage& image, io::PeerLink link, uint64_t epoch) {
-  link.stream.flush();
   checkpoint::WorkerPool& pool = checkpoint::WorkerPool::alone();
   TlsImageLink image_link(std::move(link.bulk), std::move(link.parallel), pool);
   checkpoint::PageHashKey key;
@@ -47,6 +62,8 @@ void FeedThread::run(TrackedImage& image, io::PeerLink link, uint64_t epoch) {
   checkpoint::FeedSender sender({image, image_link, pool, epoch}, key);
   std::vector<pollfd> watched;
   for (;;) {
+    wakeup_.clear();
+    exchange_messages(link.stream);
     std::unique_lock step(stepping_);
     if (has_ended()) return;
     sender.set_pace(pace_.load(std::memory_order_relaxed));
@@ -57,8 +74,7 @@ void FeedThread::run(TrackedImage& image, io::PeerLink link, uint64_t epoch) {
     spare_is_warm_.store(sender.spare_is_warm(now), std::memory_order_relaxed);
     sent_bytes_.store(image_link.sent_bytes(), std::memory_order_relaxed);
     if (next.until <= now) continue;
-    link.stream.flush();
-    watched = {{wakeup_.fd(), POLLIN}};
+    watched = {{wakeup_.fd(), POLLIN}, {link.stream.fd(), POLLIN}};
     image_link.add_waits(watched, next.for_message, next.for_room);
     poll_until(watched, next.until);
   }

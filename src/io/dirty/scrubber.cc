@@ -10,8 +10,6 @@ using checkpoint::kPageBytes;
 using checkpoint::PageNumber;
 
 // A slice takes some tens of microseconds, which is the longest that a cut can wait for one.
-constexpr Patrol::Pace kProtectionPace{
-    .pages_in_slice = 4096, .times_as_long_at_rest = 32, .shortest_lap = 20ms};
 constexpr Patrol::Pace kContentPace{
     .pages_in_slice = 16, .times_as_long_at_rest = 100, .shortest_lap = 2s};
 
@@ -21,7 +19,6 @@ Scrubber::Scrubber(int image_fd, Bytes shadow, std::deque<WriteLog>& logs)
     : image_fd_(image_fd),
       shadow_(shadow),
       logs_(logs),
-      protection_patrol_(image_fd, kProtectionPace),
       content_patrol_(image_fd, kContentPace),
       copy_(kContentPace.pages_in_slice * kPageBytes) {}
 
@@ -31,12 +28,6 @@ void Scrubber::await_cut() {
 }
 
 void Scrubber::advance() {
-  if (!logs_.empty()) {
-    protection_patrol_.advance([&](Extent slice) {
-      if (slice.first <= std::exchange(last_patrolled_, slice.first)) ++laps_;
-      logs_[laps_ % logs_.size()].look_for_strays(slice);
-    });
-  }
   if (!shadow_is_whole_) return;
   content_patrol_.advance([&](Extent slice) {
     compare(slice, suspects_);

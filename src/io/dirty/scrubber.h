@@ -1,12 +1,11 @@
 // The check that never ends: looks in the background for writes that tracking has missed.
 //
-// It finds suspects in two ways. A quick patrol reads the guest's page tables, for pages that have
-// lost their protection without a fault event, as by get_user_pages(). A slow one compares the
-// guest's memory with the shadow, and so owes nothing to the kernel's tracking or to the runtime's.
+// A patrol compares the guest's memory with the shadow, and so owes nothing to the kernel's
+// tracking or to the runtime's. The logs' strays are suspects too.
 //
 // The guest runs meanwhile, so most suspects are ordinary writes, and are cleared when tracking
 // gives their pages. The rest are judged at the next cut, where guest and shadow must be equal.
-// journal/bug-168-a-write-without-a-fault-escaped-tracking.md has the costs, and what is left open.
+// journal/bug-168-a-write-without-a-fault-escaped-tracking.md has the costs.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -49,10 +48,6 @@ class Scrubber {
   const int image_fd_;
   const Bytes shadow_;
   std::deque<WriteLog>& logs_;
-  Patrol protection_patrol_;
-  // Each lap is of one core's page tables, so that a slice takes no longer on many.
-  size_t laps_ = 0;
-  checkpoint::PageNumber last_patrolled_ = 0;
   Patrol content_patrol_;
   bool shadow_is_whole_ = false;
   Differences suspects_;

@@ -1,8 +1,10 @@
 #include "io/dirty/tracked_image.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/uio.h>
 
+#include "base/shortage.h"
 #include "guest/page_table.h"
 
 namespace abreast::dirty {
@@ -20,6 +22,10 @@ constexpr PageNumber kPagesInStretch = checkpoint::ShadowLog::Block::kPages;
 
 void give_back(MutableBytes bytes) { madvise(bytes.data(), bytes.size(), MADV_DONTNEED); }
 
+bool may_fall_back(Tracking tracking) {
+  return tracking == Tracking::kAuto || tracking == Tracking::kCompare;
+}
+
 uint64_t sum_over(const std::deque<WriteLog>& logs, uint64_t (WriteLog::*count)() const) {
   uint64_t sum = 0;
   for (const WriteLog& log : logs) sum += (log.*count)();
@@ -28,16 +34,27 @@ uint64_t sum_over(const std::deque<WriteLog>& logs, uint64_t (WriteLog::*count)(
 
 }  // namespace
 
+// A userfaultfd that has been set up can't be asked again, but the scan came in the same release.
+bool tracks_by_unmapping(const launch::GuestProcess& guest, Tracking tracking) {
+  if (tracking == Tracking::kCompare) return true;
+  const std::string path = "/proc/" + std::to_string(guest.pid()) + "/pagemap";
+  const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (fd < 0 && errno == EACCES) return false;  // No way works then.
+  const Descriptor pagemap(acquire(fd, "open " + path));
+  guest::PagemapScan nothing{.flags = 0};
+  return ioctl(pagemap.get(), guest::kPagemapScan, &nothing) < 0 && errno == ENOTTY;
+}
+
 ProtectedGuest::ProtectedGuest(const launch::GuestProcess& process, Tracking tracking)
     : guest(&process) {
-  if (tracking == Tracking::kCompare) return;
   try {
     for (size_t core = 0; core < process.core_count(); ++core)
-      protections->emplace_back(process, core).protect_all([] {});
+      protections->emplace_back(process, core, tracks_by_unmapping(process, tracking))
+          .protect_all([] {});
   } catch (const Shortage&) {
     throw;
   } catch (const Error&) {
-    if (tracking != Tracking::kAuto) throw;
+    if (!may_fall_back(tracking)) throw;
     protections->clear();
   }
 }
@@ -52,17 +69,17 @@ TrackedImage::TrackedImage(const launch::GuestProcess& guest, MutableBytes shado
   // Where Linux gives huge pages unasked, each stray page of a sparse guest would cost one.
   madvise(shadow_.data(), shadow_.size(), MADV_NOHUGEPAGE);
   start_patchers();
-  if (tracking == Tracking::kCompare) return;
+  const bool unmaps = tracks_by_unmapping(guest, tracking);
   const size_t cores = guest.core_count();
   try {
-    for (size_t core = 0; core < cores; ++core) protections_.emplace_back(guest, core);
-    if (tracking != Tracking::kScan) start_logs();
+    for (size_t core = 0; core < cores; ++core) protections_.emplace_back(guest, core, unmaps);
+    if (tracking != Tracking::kScan || unmaps) start_logs();
   } catch (const Shortage&) {
     throw;  // A slower way would stay for the guest's life.
   } catch (const Error& error) {
-    if (tracking != Tracking::kAuto) throw;
+    if (!may_fall_back(tracking)) throw;
     // A way that serves only some of the cores is none.
-    if (protections_.size() < cores) protections_.clear();
+    if (protections_.size() < cores || unmaps) protections_.clear();
     spdlog::warn("{} Each checkpoint will {} the whole image.", error.what(),
                  protections_.empty() ? "compare" : "scan");
   }
@@ -103,13 +120,17 @@ void TrackedImage::follow(ProtectedGuest next) {
   guest::HoleQueue& holes = guest().hole_queue();
   holes.heeded = tracking_ ? 1 : 0;
   holes.taken = holes_taken_ = holes.pushed;
+  const bool unmaps = std::ranges::any_of(protections_, &WriteProtection::unmaps);
   try {
     if (had_logs) start_logs();
   } catch (const Error& error) {
-    spdlog::warn("{} Each checkpoint will scan the whole image.", error.what());
+    spdlog::warn("{} Each checkpoint will {} the whole image.", error.what(),
+                 unmaps ? "compare" : "scan");
   }
+  if (unmaps && logs_.empty()) protections_.clear();
   if (follows_writes())
     std::ranges::for_each(protections_, &WriteProtection::leave_out_noted_pages);
+  std::ranges::for_each(logs_, &WriteLog::take_over_mapped_pages);
 }
 
 void TrackedImage::follow_after_install(ProtectedGuest next, std::shared_ptr<const void> last) {
@@ -213,6 +234,7 @@ void TrackedImage::populate_guest(Extent extent) const {
   if (stretch > window_.image_offset && stretch < window_.image_offset + guest::kNotedBytes) {
     madvise(&live_.bytes()[stretch], guest::kHugePageBytes, guest::kAdviseCollapse);
   }
+  if (guest().protects_by_unmapping()) return;
   // Reading a byte of each page through the guest fills its own page tables, protection and all.
   // Otherwise a new backup takes twice the primary's faults, until it has touched every page.
   std::vector<iovec> theirs;
@@ -306,8 +328,13 @@ void TrackedImage::take_all(PageList& pages) {
   pages.clear();
   take_thawed(pages);
   take_holes(pages);
-  for (WriteLog& log : logs_) log.take_all(pages);
-  if (logs_.empty()) scan(pages);
+  if (logs_.empty()) {
+    scan(pages);
+  } else {
+    const std::vector<PageList> unprotected = stray_search_.find_unprotected(protections_);
+    for (size_t core = 0; core < logs_.size(); ++core)
+      logs_[core].take_all(unprotected[core], pages);
+  }
   if (protections_.empty()) append_pages(existing(), pages);
   take_noted(pages);
   scrubber_.clear({pages, lines_taken_});

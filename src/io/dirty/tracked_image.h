@@ -11,10 +11,14 @@
 #include "io/dirty/populator.h"
 #include "io/dirty/scrubber.h"
 #include "io/dirty/store_patcher.h"
+#include "io/dirty/stray_search.h"
 #include "io/dirty/write_log.h"
 #include "protocol/checkpoint/tracker.h"
 
 namespace abreast::dirty {
+
+// See WriteProtection.
+bool tracks_by_unmapping(const launch::GuestProcess& guest, config::Tracking tracking);
 
 // Another guest on a TrackedImage's image, whose pages are protected already. That takes a while,
 // and any thread may do it. The guest must be parked.
@@ -105,6 +109,7 @@ class TrackedImage final : public checkpoint::Tracker {
   // One for each of the guest's cores, or none. A page is given whenever any of them gives it.
   std::deque<WriteProtection> protections_;
   std::deque<WriteLog> logs_;
+  StraySearch stray_search_;
   // One for each core, however faults are tracked, since the guest may have patches already.
   std::deque<StorePatcher> patchers_;
   Patching patching_ = Patching::kNone;

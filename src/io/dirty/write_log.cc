@@ -15,9 +15,6 @@ constexpr size_t kMaxSinglePagesAsked = 128;
 constexpr size_t kBacklogWorthABatch = 320;
 constexpr Duration kBatchAfter = 25ms;
 constexpr Duration kLongestWaitForSweep = 100ms;
-// Of all cores together. A guest with more is left to the scrubber's patrol, since each cut would
-// stall its clients: journal/bug-821-every-cut-stalled-a-sparse-guest.md
-constexpr size_t kMostPageTablesReadAtCut = 2560;
 
 // Only the last region is all in one piece, and its noted pages must stay unprotected.
 checkpoint::PageNumber first_batched_page(const launch::GuestProcess& guest, size_t core) {
@@ -37,7 +34,7 @@ WriteLog::WriteLog(const launch::GuestProcess& guest, size_t core, WriteProtecti
       notes_(guest.note_ring(), guest.layout().back().image_offset / kPageBytes),
       regions_(guest.layout()),
       faults_(guest.pid_of(core), ring_bytes),
-      dirty_(first_batched_page(guest, core)) {
+      dirty_(first_batched_page(guest, core), protection.unmaps()) {
   std::ranges::reverse(regions_);  // nearly everything is in the last
 }
 
@@ -46,6 +43,14 @@ void WriteLog::restart() {
   last_faults_ = {};
   strays_.clear();
   notes_.forget_the_past();
+  take_over_mapped_pages();
+}
+
+void WriteLog::take_over_mapped_pages() {
+  if (!protection_.unmaps()) return;
+  PageList mapped;
+  protection_.find_unprotected({0, guest::kImageBytes / kPageBytes}, mapped);
+  dirty_.replace(mapped);
 }
 
 void WriteLog::take_protected(checkpoint::PageList& pages) {
@@ -60,9 +65,7 @@ void WriteLog::take_protected(checkpoint::PageList& pages) {
   erase_pages(strays_, checkpoint::Pages(pages).subspan(before));
 }
 
-void WriteLog::take_all(checkpoint::PageList& pages) {
-  PageList unprotected;
-  protection_.find_all_unprotected(kMostPageTablesReadAtCut / guest_.core_count(), unprotected);
+void WriteLog::take_all(checkpoint::Pages unprotected, checkpoint::PageList& pages) {
   strays_.insert(unprotected.begin(), unprotected.end());
   const size_t before = pages.size();
   // A sweep may have come to a stray first.
@@ -101,12 +104,6 @@ void WriteLog::take_swept(checkpoint::PageList& pages, size_t known_from) {
   pages.insert(pages.end(), others.begin(), others.end());
 }
 
-void WriteLog::look_for_strays(Extent slice) {
-  PageList unprotected;
-  protection_.find_unprotected(slice, unprotected);
-  strays_.insert(unprotected.begin(), unprotected.end());
-}
-
 void WriteLog::take_strays(PageSet& pages) {
   for (checkpoint::PageNumber page : std::exchange(strays_, {})) {
     dirty_.dirtied(page, Clock::now());
@@ -135,6 +132,10 @@ void WriteLog::read_faults(checkpoint::PageList& pages) {
 // A scan finds the pages that are dirty. It can't find one that was written and then taken in by a
 // batched protect, whose fault was the only sign of it.
 void WriteLog::make_up_for_lost_faults(checkpoint::PageList& pages) {
+  if (protection_.unmaps()) {
+    dirty_.append_dirty(pages);
+    return take_over_mapped_pages();
+  }
   protection_.take_written(pages);
   append_batched(pages);
 }

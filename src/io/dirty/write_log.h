@@ -23,18 +23,18 @@ class WriteLog {
 
   // Forgets the past. The caller is about to protect everything.
   void restart();
+  // Where only the guest can protect pages, this has it see to all that are mapped.
+  void take_over_mapped_pages();
 
   // Appends the pages that were written and have since been protected, and asks for more to be.
   void take_protected(checkpoint::PageList& pages);
-  // The same, and also those that are still dirty. Unless the guest is very large, it first looks
-  // for strays everywhere.
-  void take_all(checkpoint::PageList& pages);
+  // The same, and also those that are still dirty.
+  // A write by way of get_user_pages() lifts a page's protection with no fault event. So the pages
+  // that were found `unprotected` just before count as strays until they are given.
+  void take_all(checkpoint::Pages unprotected, checkpoint::PageList& pages);
   // Appends what the runtime has reported, as NoteReader does.
   void take_noted(checkpoint::PageList& pages, checkpoint::LineMasks& lines);
 
-  // A write by way of get_user_pages() lifts a page's protection with no fault event. So this notes
-  // the pages of `slice` that are unprotected, as strays until they are given.
-  void look_for_strays(Extent slice);
   // Just after take_all() of a parked guest: moves the strays that are left to `pages`, and tracks
   // them again.
   void take_strays(PageSet& pages);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/ioctl.h>
 
+#include "base/check.h"
 #include "base/shortage.h"
 #include "io/dirty/existing_extents.h"
 
@@ -22,17 +23,24 @@ constexpr uint64_t kProtectAsynchronously = 1 << 15;
 constexpr size_t kRangesInScan = 512;
 constexpr PageNumber kPagesInTable = 512;
 constexpr PageNumber kPagesWorthACall = 128;
+constexpr PageNumber kPagesOfAHole = 4 * kPagesInTable;
 constexpr uint64_t kStepBytes = 64 << 20;
 constexpr PagemapScan kMapped{.flags = 0,
                               .category_mask = PagemapScan::kWritten | PagemapScan::kPresent};
 
 }  // namespace
 
-WriteProtection::WriteProtection(const launch::GuestProcess& guest, size_t core)
-    : guest_(guest), regions_(guest.layout()), userfault_(guest.userfault_fd(core)) {
-  const std::string action = "track the guest's writes, which needs Linux 6.7 with userfaultfd";
+WriteProtection::WriteProtection(const launch::GuestProcess& guest, size_t core, bool unmaps)
+    : guest_(guest),
+      unmaps_(unmaps),
+      regions_(guest.layout()),
+      userfault_(guest.userfault_fd(core)) {
+  const std::string action = "track the guest's writes, which needs Linux 5.19 with userfaultfd";
+  if (unmaps && !guest.protect_by_unmapping())
+    throw Error("The guest's runtime is too old to track its writes as Linux before 6.7 must.");
   uffdio_api api{.api = UFFD_API,
-                 .features = kProtectSharedMemory | kProtectUnpopulated | kProtectAsynchronously};
+                 .features = kProtectSharedMemory |
+                             (unmaps ? 0 : kProtectUnpopulated | kProtectAsynchronously)};
   // This fails too if an earlier try had come so far. The next call tells the two apart.
   ioctl(userfault_.get(), UFFDIO_API, &api);
   for (const launch::Region& region : regions_) {
@@ -88,6 +96,7 @@ int WriteProtection::set_protection(const launch::Region& piece, uint64_t mode) 
 
 void WriteProtection::protect(const Stretches& stretches,
                               const std::function<void()>& between_steps) {
+  if (unmaps_) return;
   for (const launch::Region& piece : pieces_of(stretches, kStepBytes)) {
     or_throw(set_protection(piece, UFFDIO_WRITEPROTECT_MODE_WP), "protect the guest's memory");
     between_steps();
@@ -111,14 +120,15 @@ void WriteProtection::protect_ahead(const Extents& extents) {
 }
 
 void WriteProtection::unprotect_all(const std::stop_token& stop) {
+  if (unmaps_) return;
   cover_new_pages();
   for (const launch::Region& piece : pieces_of(covered_, kStepBytes)) {
     if (stop.stop_requested() || set_protection(piece, 0) < 0) return;
   }
 }
 
-void WriteProtection::run_scan(const launch::Region& piece, PagemapScan scan,
-                               const std::function<void(Extent)>& visit) const {
+PageNumber WriteProtection::run_scan(const launch::Region& piece, PagemapScan scan,
+                                     const std::function<void(Extent)>& visit) const {
   std::array<PagemapScan::Range, kRangesInScan> ranges;
   scan.ranges = ranges.data();
   scan.range_count = ranges.size();
@@ -135,48 +145,80 @@ void WriteProtection::run_scan(const launch::Region& piece, PagemapScan scan,
       visit({page_at(range.start), page_at(range.end)});
     // A scan of a process that has gone succeeds, having looked at nothing.
     if (scan.walk_end <= scan.start) throw GuestGone{};
+    if (scan.max_pages != 0) break;
   }
+  return page_at(scan.walk_end);
 }
 
-void WriteProtection::find_unprotected(Extent extent, checkpoint::PageList& pages) const {
-  const Stretches stretches(Stretch(extent.first, extent.end));
-  for (const launch::Region& piece : pieces_of(stretches, guest::kImageBytes))
-    run_scan(piece, kMapped, [&](Extent found) { checkpoint::append_pages({found}, pages); });
-}
-
-bool WriteProtection::covers_more_than(size_t page_tables) const {
-  size_t pages = 0;
-  return std::any_of(covered_.begin(), covered_.end(), [&](const Stretch& each) {
-    return (pages += each.upper() - each.lower()) > page_tables * kPagesInTable;
-  });
-}
-
-// Linux is several times faster if it is asked only what is unprotected. But that includes pages
-// which were never touched, so those parts are looked at again.
-void WriteProtection::find_all_unprotected(size_t most_page_tables, checkpoint::PageList& pages) {
-  if (covers_more_than(most_page_tables)) return;  // Even to find the new pages would take long.
+// A long stretch begins a slice, so that no hole before it has it read the slow way.
+WriteProtection::Slices WriteProtection::slices() {
+  constexpr auto kEnd = static_cast<PageNumber>(guest::kImageBytes / kPageBytes);
   cover_new_pages();
-  if (covers_more_than(most_page_tables)) return;
-  for (const launch::Region& piece : pieces_of(covered_, guest::kImageBytes)) {
-    Extents open;
-    run_scan(piece, {.flags = 0}, [&](Extent found) {
-      if (found.end - found.first > kPagesWorthACall)
-        found.first = next_existing_page(guest_.image_fd(), found.first).value_or(found.end);
-      if (found.first >= found.end) return;  // A hole is not mapped.
-      if (open.empty() || found.first > open.back().end + kPagesWorthACall) open.push_back(found);
-      open.back().end = std::max(open.back().end, found.end);
-    });
-    for (const auto [first, end] : open) {
-      const uint64_t offset = first * kPageBytes;
-      run_scan(
-          {piece.guest_address + offset - piece.image_offset, offset, (end - first) * kPageBytes},
-          kMapped, [&](Extent found) { checkpoint::append_pages({found}, pages); });
+  Slices slices{.extents = {{0, kEnd}}};
+  size_t in_last = 0;
+  for (const Stretch& stretch : covered_) {
+    if (in_last > 0 && length(stretch) > kPagesOfAHole) in_last = kTablesInSlice;
+    for (PageNumber first = stretch.lower(); first < stretch.upper(); first += kPagesInTable) {
+      ++slices.page_tables;
+      if (in_last++ < kTablesInSlice) continue;
+      in_last = 1;
+      slices.extents.back().end = first;
+      slices.extents.push_back({first, kEnd});
     }
   }
-  check_guest_outlasted_scan();
+  return slices;
+}
+
+// Linux reads a full table several times faster if it is asked only what is unprotected. But that
+// includes pages which were never touched, so those parts are looked at again. Once there have been
+// many, the rest of the slice is taken to be sparse, and is read only the second way.
+void WriteProtection::find_unprotected(Extent slice, checkpoint::PageList& pages) const {
+  for (const launch::Region& region : regions_) {
+    auto piece_for = [&](Extent extent) -> launch::Region {
+      const uint64_t offset = extent.first * kPageBytes;
+      return {region.guest_address + offset - region.image_offset, offset,
+              (extent.end - extent.first) * kPageBytes};
+    };
+    const Extent part{
+        std::max<PageNumber>(slice.first, region.image_offset / kPageBytes),
+        std::min<PageNumber>(slice.end, (region.image_offset + region.bytes) / kPageBytes)};
+    if (part.first >= part.end) continue;
+    if (unmaps_) {
+      find_mapped(piece_for(part), pages);
+      continue;
+    }
+    Extents open;
+    auto note_open = [&](Extent found) {
+      if (open.empty() || found.first > open.back().end + kPagesWorthACall) open.push_back(found);
+      open.back().end = std::max(open.back().end, found.end);
+    };
+    const PageNumber reached =
+        run_scan(piece_for(part), {.flags = 0, .max_pages = kPagesOfAHole}, note_open);
+    if (reached < part.end) note_open({reached, part.end});
+    for (const Extent extent : open) {
+      run_scan(piece_for(extent), kMapped,
+               [&](Extent found) { checkpoint::append_pages({found}, pages); });
+    }
+  }
+}
+
+void WriteProtection::find_mapped(const launch::Region& piece, checkpoint::PageList& pages) const {
+  constexpr uint64_t kPresentOrMigrating = uint64_t{3} << 62;
+  const auto end = static_cast<PageNumber>((piece.image_offset + piece.bytes) / kPageBytes);
+  std::array<uint64_t, kPagesInTable> room;
+  for (auto page = static_cast<PageNumber>(piece.image_offset / kPageBytes);
+       (page = next_existing_page(guest_.image_fd(), page).value_or(end)) < end;) {
+    const std::span entries = std::span(room).first(std::min(end - page, kPagesInTable));
+    read_pagemap(piece.guest_address + page * kPageBytes - piece.image_offset, entries);
+    for (const uint64_t entry : entries) {
+      if ((entry & kPresentOrMigrating) != 0) pages.push_back(page);
+      ++page;
+    }
+  }
 }
 
 void WriteProtection::take_written(checkpoint::PageList& pages) {
+  ABREAST_CHECK(!unmaps_);
   cover_new_pages();
   PagemapScan scan;
   // What is not watched for that moment has no pages, and is passed over.
@@ -197,8 +239,13 @@ void WriteProtection::take_written(checkpoint::PageList& pages) {
 // back, so if there is still some to read of, it was there for the whole scan.
 void WriteProtection::check_guest_outlasted_scan() const {
   uint64_t entry = 0;
-  const ssize_t count = pread(pagemap_.get(), &entry, sizeof entry, 0);
-  if (count == 0 || (count < 0 && errno == ESRCH)) throw GuestGone{};
+  read_pagemap(0, {&entry, 1});
+}
+
+void WriteProtection::read_pagemap(uint64_t address, std::span<uint64_t> entries) const {
+  const ssize_t count = pread(pagemap_.get(), entries.data(), entries.size_bytes(),
+                              static_cast<off_t>(address / kPageBytes * sizeof(uint64_t)));
+  if (count < 0 ? errno == ESRCH : std::cmp_less(count, entries.size_bytes())) throw GuestGone{};
   or_throw(count, "scan the guest's memory");
 }
 

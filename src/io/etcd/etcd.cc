@@ -114,7 +114,7 @@ void Etcd::survey() {
   renew_roll();
   while (roll_calls_ > 0 && advertised_.empty()) http_.advance();
   bool is_told = false;
-  ask_progress(choose_member()->url, [&] { is_told = true; });
+  ask_progress(choose_member()->url, [&](bool) { is_told = true; });
   while (!is_told) http_.advance();
 }
 
@@ -181,12 +181,19 @@ HttpClient::Post Etcd::post_to(const std::string& url, const GatewayCall& call,
   return post;
 }
 
-// `done` is called whether or not the member tells. If it won't in one way it is asked in the
-// other, and the way that has worked is tried first from then on.
-void Etcd::ask_progress(const std::string& url, const std::function<void()>& done, bool may_retry) {
+void Etcd::turn_from(ProgressSource source) {
+  progress_source_ =
+      source == ProgressSource::kStatus ? ProgressSource::kMetrics : ProgressSource::kStatus;
+}
+
+// `done` is told whether the member answered, if only to refuse. If it won't tell in one way it is
+// asked in the other, and the way that has worked is tried first from then on.
+void Etcd::ask_progress(const std::string& url, const std::function<void(bool)>& done,
+                        bool may_retry) {
   const ProgressSource source = progress_source_;
   const GatewayCall call = encode_progress_call(source);
-  const Duration timeout = std::max(kProgressIsToldWithin, timeout_);
+  // It runs beside another request, and so may have to connect first.
+  const Duration timeout = std::max(kProgressIsToldWithin, 2 * patience());
   http_.start(source == ProgressSource::kStatus ? post_to(url, call, timeout)
                                                 : get_metrics(url, call, timeout),
               [=, this](const HttpClient::Response& response) {
@@ -194,12 +201,11 @@ void Etcd::ask_progress(const std::string& url, const std::function<void()>& don
                   hides_log_ = false;
                   if (is_of_cluster(*progress)) log_.note(*progress);
                 } else if (!is_unavailable(response)) {
-                  progress_source_ = source == ProgressSource::kStatus ? ProgressSource::kMetrics
-                                                                       : ProgressSource::kStatus;
+                  turn_from(source);
                   if (may_retry) return ask_progress(url, done, false);
                   hides_log_ = true;
                 }
-                done();
+                done(!is_unavailable(response));
               });
 }
 
@@ -211,8 +217,9 @@ bool Etcd::is_of_cluster(const EtcdProgress& progress) const {
 void Etcd::check_log(Call& call) {
   if (!call.request.checks_log || !call.request.most_tally || !log_.is_known()) return;
   call.check = std::make_shared<LogCheck>();
-  ask_progress(call.member->url, [check = call.check] {
+  ask_progress(call.member->url, [check = call.check](bool was_answered) {
     check->is_over = true;
+    check->was_answered = was_answered;
     if (check->then) std::exchange(check->then, nullptr)();
   });
 }
@@ -221,7 +228,7 @@ void Etcd::check_log(Call& call) {
 void Etcd::follow_log(const Call& call, Reply reply) {
   const bool is_done = reply.outcome == Reply::Outcome::kDone;
   if (is_done && call.request.kind == Request::Kind::kRecall && log_.is_known()) {
-    return ask_progress(call.member->url, [this, id = call.id, reply]() mutable {
+    return ask_progress(call.member->url, [this, id = call.id, reply](bool) mutable {
       reply.is_restored = log_.has_begun_again();
       finished_.emplace_back(id, std::move(reply));
     });
@@ -233,9 +240,17 @@ void Etcd::follow_log(const Call& call, Reply reply) {
   // A refusal too can show that a swap has been made.
   if (request.most_tally && reply.value == request.new_value) {
     if (call.check && !call.check->is_over) {
-      call.check->then = [this, reply, id = call.id, request, member = call.member] {
-        follow_log({.id = id, .request = request, .member = member}, reply);
+      call.check->then = [this, reply, id = call.id, request, member = call.member,
+                          check = std::weak_ptr(call.check)] {
+        follow_log({.id = id, .request = request, .member = member, .check = check.lock()}, reply);
       };
+      return;
+    }
+    if (call.check && !call.check->was_answered) {
+      call.member->failed_at = Clock::now();
+      turn_from(progress_source_);
+      finished_.emplace_back(call.id, Reply{.error = "it does not say how far its log has come",
+                                            .members = voters().size()});
       return;
     }
     if (log_.has_begun_again() && log_.was_last_written(request.expected_value)) {
@@ -249,7 +264,7 @@ void Etcd::follow_log(const Call& call, Reply reply) {
     if (log_.on_written(call.request.new_value)) progress_is_due_at_ = Time::min();
     if (call.request.most_tally && Clock::now() >= progress_is_due_at_) {
       progress_is_due_at_ = Clock::now() + (log_.is_known() ? kAskProgressEvery : kLearnLogEvery);
-      ask_progress(call.member->url, [] {});
+      ask_progress(call.member->url, [](bool) {});
     }
   }
   finished_.emplace_back(call.id, std::move(reply));

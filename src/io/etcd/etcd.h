@@ -73,6 +73,7 @@ class Etcd {
   // It runs beside a write, so that a takeover waits for no further round trip.
   struct LogCheck {
     bool is_over = false;
+    bool was_answered = false;
     std::function<void()> then;
   };
 
@@ -90,8 +91,9 @@ class Etcd {
 
   const Members& voters() const { return advertised_.empty() ? members_ : advertised_; }
   HttpClient::Post post_to(const std::string& url, const GatewayCall& call, Duration timeout) const;
-  void ask_progress(const std::string& url, const std::function<void()>& done,
+  void ask_progress(const std::string& url, const std::function<void(bool)>& done,
                     bool may_retry = true);
+  void turn_from(ProgressSource source);
   bool is_of_cluster(const EtcdProgress& progress) const;
   void check_log(Call& call);
   void follow_log(const Call& call, Reply reply);

@@ -60,6 +60,22 @@ Json conditions(const EtcdRequest& request) {
   return all;
 }
 
+// No comparison holds of the value of a key that is missing.
+Json side_write(const EtcdRequest& request) {
+  const auto holds = [&](const char* result, const std::string& value) {
+    return Json{{"key", to_base64(request.side_key)},
+                {"target", "VALUE"},
+                {"result", result},
+                {"value", to_base64(value)}};
+  };
+  const Json put = {
+      {"request_put",
+       {{"key", to_base64(request.side_key)}, {"value", to_base64(request.side_value)}}}};
+  const Json is_later =
+      Json::array({holds("GREATER", request.side_value), holds("LESS", request.side_ceiling)});
+  return {{"request_txn", {{"compare", is_later}, {"failure", Json::array({put})}}}};
+}
+
 // The gateway leaves out whatever is empty, zero or false, and spells 64-bit numbers as strings.
 EtcdReply decode_range(const Json& range, Outcome outcome) {
   EtcdReply reply{.outcome = outcome};
@@ -175,11 +191,7 @@ GatewayCall encode_request(const EtcdRequest& request) {
   Json transaction = {{"compare", conditions(request)},
                       {"success", Json::array({write, get})},
                       {"failure", Json::array({get})}};
-  if (!request.side_key.empty()) {
-    const Json side = {{"key", to_base64(request.side_key)},
-                       {"value", to_base64(request.side_value)}};
-    transaction["success"].push_back({{"request_put", side}});
-  }
+  if (!request.side_key.empty()) transaction["success"].push_back(side_write(request));
   if (!request.tally_key.empty()) {
     const Json tally = {{"key", to_base64(request.tally_key)}};
     if (request.most_tally) transaction["success"].push_back({{"request_put", tally}});

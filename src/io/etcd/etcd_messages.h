@@ -42,9 +42,11 @@ struct EtcdRequest {
   Time send_by = Time::max();  // or it is dropped, with an unknown outcome
   int64_t least_tally = 0;     // with `most_tally`, the lower bound
   bool checks_log = false;     // with `most_tally`: the reply waits for a look at etcd's log
-  // For a swap: if there is such a key, it gets that value together with the first.
+  // For a swap: if there is such a key, it gets that value together with the first, unless its
+  // own sorts between that and the ceiling.
   std::string side_key;
   std::string side_value;
+  std::string side_ceiling;
 
   bool only_reads() const {
     return kind == Kind::kRead || kind == Kind::kList || kind == Kind::kRecall ||

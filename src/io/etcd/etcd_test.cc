@@ -194,8 +194,25 @@ TEST_F(Arbiter, TellsARestorationFromASnapshotFromARestart) {
   EXPECT_FALSE(is_restored_after_a_write());
 }
 
-void expect_no_decisive_write_after_restoration(TestEtcd& member, const std::string& endpoint) {
-  Etcd etcd({.endpoints = {endpoint}}, kPatient);
+TEST_F(Arbiter, AWriteThatLandsLateLeavesTheSideValueOfALaterOne) {
+  TestEtcd member;
+  Etcd etcd({.endpoints = {member.url()}}, kPatient);
+  await_answer(etcd);
+  etcd.execute(write(Kind::kCreate, "a"));
+  EtcdRequest touch = swap("a", 1, "a");
+  touch.tally_key = "pair tally";
+  touch.side_key = "pair saved";
+  for (const auto& [sent, left] :
+       {std::pair("y2", "y2"), {"y1", "y2"}, {"y3", "y3"}, {"x1", "x1"}}) {
+    touch.side_value = sent;
+    touch.side_ceiling = {sent[0], '~'};
+    EXPECT_EQ(etcd.execute(touch).outcome, Outcome::kDone);
+    EXPECT_EQ(etcd.execute({.key = touch.side_key}).value, left);
+  }
+}
+
+// Gives a decisive write.
+EtcdRequest learn_log(Etcd& etcd) {
   await_answer(etcd);
   for (int times = 0; times < 400; ++times) etcd.execute(write(Kind::kOverwrite, "a"));
   EtcdRequest touch = swap("a", 1, "a");
@@ -207,6 +224,24 @@ void expect_no_decisive_write_after_restoration(TestEtcd& member, const std::str
   });
   touch.checks_log = true;
   eventually([&] { return etcd.execute(touch).outcome == Outcome::kDone; });
+  return touch;
+}
+
+TEST_F(Arbiter, NoDecisiveWriteIsConfirmedWhileTheLookAtTheLogGoesUnanswered) {
+  TestEtcd member;
+  const TestProxy proxy(member, "/v3/maintenance/status /metrics", 504);
+  Etcd etcd({.endpoints = {member.url()}}, kPatient);
+  const EtcdRequest touch = learn_log(etcd);
+  etcd.take_up(EtcdAccess(config::Arbiter{.endpoints = {proxy.url()}}));
+  await_answer(etcd);
+  EXPECT_THAT(describe(etcd.execute(touch)), HasSubstr("how far its log has come"));
+  etcd.take_up(EtcdAccess(config::Arbiter{.endpoints = {member.url()}}));
+  EXPECT_EQ(etcd.execute(touch).outcome, Outcome::kDone);
+}
+
+void expect_no_decisive_write_after_restoration(TestEtcd& member, const std::string& endpoint) {
+  Etcd etcd({.endpoints = {endpoint}}, kPatient);
+  EtcdRequest touch = learn_log(etcd);
   member.restore_snapshot();
   await_answer(etcd);
   touch.new_value = "b";

@@ -80,15 +80,15 @@ class TestEtcd {
 // HAProxy before one member. It refuses some paths, in the words with which etcd refuses a user.
 class TestProxy {
  public:
-  TestProxy(const TestEtcd& member, const std::string& refused_paths) {
+  TestProxy(const TestEtcd& member, const std::string& refused_paths, int status = 403) {
     const std::string file = folder_.path() / "haproxy.cfg";
     std::ofstream(file) << fmt::format(
         "global\n maxconn 100\n nbthread 1\nlisten etcd\n mode http\n bind 127.0.0.1:2600\n"
         " timeout connect 60s\n timeout client 60s\n timeout server 60s\n"
-        " http-request return status 403 content-type application/json"
+        " http-request return status {} content-type application/json"
         " string '{{\"message\":\"etcdserver: permission denied\"}}' if {{ path {} }}\n"
         " server member {}\n",
-        refused_paths, member.url().substr(member.url().rfind('/') + 1));
+        status, refused_paths, member.url().substr(member.url().rfind('/') + 1));
     process_ = start_child("PATH=$PATH:/usr/sbin exec haproxy -db -f " + file);
   }
   ~TestProxy() {

@@ -167,6 +167,7 @@ class GuestProcess {
   void set_secret(const Secret& secret);
   // Ends a park. Call it once for each Parked record.
   void resume();
+  wire::Digests digests() const { return control_->digests; }
   // See guest::CutGuard.
   void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks = UINT8_MAX) {
     control_->cut_guard = {batch, runaway_threads, deadlocks};
@@ -200,6 +201,9 @@ class GuestProcess {
   Descriptor userfault_fd(size_t core) const;
   // Whether it takes entries of more than one page from its ProtectionQueue.
   bool can_batch_protects(size_t core) const { return control_->cores[core].pagemap_fd >= 0; }
+  // See guest::Control::unmaps. Says whether its runtime can.
+  bool protect_by_unmapping() const { return (control_->unmaps = control_->can_unmap) != 0; }
+  bool protects_by_unmapping() const { return control_->unmaps != 0; }
   Fingerprint fingerprint() const;
   // For the one thread that tracks the guest's writes.
   guest::SweptPages& swept_pages(size_t core) const { return control_->swept[core]; }

@@ -2,8 +2,6 @@
 
 #include <elf.h>
 #include <fcntl.h>
-#include <sys/auxv.h>
-#include <sys/mman.h>
 
 #include <array>
 #include <cstdlib>
@@ -59,12 +57,6 @@ bool is_written_in_go(const Descriptor& file, const Elf64_Ehdr& header) {
   return false;
 }
 
-// The runtime can't redirect the clocks in one that Linux has sealed.
-bool is_vdso_sealed() {
-  void* vdso = reinterpret_cast<void*>(getauxval(AT_SYSINFO_EHDR));
-  return vdso != nullptr && mprotect(vdso, 1, PROT_READ | PROT_EXEC) != 0;
-}
-
 std::optional<Elf64_Phdr> find_segment(const Descriptor& file, const Elf64_Ehdr& header,
                                        uint32_t type) {
   Elf64_Phdr segment{};
@@ -93,11 +85,6 @@ void check_go(const Descriptor& file, const Elf64_Ehdr& header, const std::strin
                 " is written in Go, and not linked with libc. Build it with CGO_ENABLED=1 go build "
                 "-ldflags=-linkmode=external.");
   }
-  if (is_vdso_sealed()) {
-    throw Error("The " + description +
-                " is written in Go, which would read this machine's clocks in the vDSO. Use a "
-                "kernel that is built without CONFIG_MSEAL_SYSTEM_MAPPINGS.");
-  }
 }
 
 Descriptor open_file(const std::string& path, const std::string& description) {
@@ -105,13 +92,6 @@ Descriptor open_file(const std::string& path, const std::string& description) {
 }
 
 }  // namespace
-
-std::string advice_on_vdso() {
-  if (!is_vdso_sealed()) return "";
-  return "Linux has sealed the vDSO, so a library that looks it up by itself gets this machine's "
-         "clocks, which jump at a failover. Use a kernel that is built without "
-         "CONFIG_MSEAL_SYSTEM_MAPPINGS.";
-}
 
 Descriptor open_program(const std::string& name) {
   std::string path = search_path(name);

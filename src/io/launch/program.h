@@ -8,11 +8,8 @@
 namespace abreast::launch {
 
 // Throws Error unless `name` is, or is found in PATH as, a dynamically linked x86-64 program.
-// One in Go also needs libc, and a vDSO that can be changed.
+// One in Go also needs libc.
 Descriptor open_program(const std::string& name);
-
-// A sentence if a library could read this machine's clocks in the vDSO, and else empty.
-std::string advice_on_vdso();
 
 // Throws Error unless `path` is the guest runtime. The loader only warns about a library that it
 // can't preload, and would run the server on the kernel's sockets.

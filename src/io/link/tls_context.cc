@@ -43,17 +43,23 @@ int refuse_if_revoked(int is_sound, X509_STORE_CTX* check) {
   return 0;
 }
 
+using Check = std::unique_ptr<X509_STORE_CTX, void (*)(X509_STORE_CTX*)>;
+
+Check check_of_own_certificate(SSL_CTX* context) {
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context, &intermediates);
+  Check check(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context),
+                      SSL_CTX_get0_certificate(context), intermediates);
+  return check;
+}
+
 // Peers would refuse it, and say why only in their own logs. Each machine both dials and listens.
 // Gives the root of its chain.
 Digest check_own_certificate(SSL_CTX* context, const config::Link& link) {
   Digest root{};
-  STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(context, &intermediates);
   for (int purpose : {X509_PURPOSE_SSL_CLIENT, X509_PURPOSE_SSL_SERVER}) {
-    std::unique_ptr<X509_STORE_CTX, void (*)(X509_STORE_CTX*)> check(X509_STORE_CTX_new(),
-                                                                     X509_STORE_CTX_free);
-    X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context),
-                        SSL_CTX_get0_certificate(context), intermediates);
+    const Check check = check_of_own_certificate(context);
     X509_STORE_CTX_set_purpose(check.get(), purpose);
     if (X509_verify_cert(check.get()) != 1) {
       throw Error(
@@ -99,6 +105,20 @@ void TlsContext::take_up(TlsContext renewed) {
   renewed.revocations_ = revocations_;
   *this = std::move(renewed);
   revocations_->renew(context_);
+}
+
+bool TlsContext::is_valid_in(std::chrono::seconds wait) const {
+  const Check check = check_of_own_certificate(get());
+  X509_STORE_CTX_set_time(check.get(), 0, time(nullptr) + wait.count());
+  return X509_verify_cert(check.get()) == 1;
+}
+
+std::chrono::seconds TlsContext::lifetime() const {
+  const X509* own = SSL_CTX_get0_certificate(get());
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, X509_get0_notBefore(own), X509_get0_notAfter(own));
+  return std::chrono::days(days) + std::chrono::seconds(seconds);
 }
 
 TlsContext::TlsContext(const config::Link& link)

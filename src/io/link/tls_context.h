@@ -13,6 +13,8 @@
 
 namespace abreast::io {
 
+inline constexpr std::chrono::days kWarnOfExpiry{30};
+
 // The lists of revoked certificates that a context and its renewals last had. For any thread.
 class Revocations {
  public:
@@ -37,6 +39,11 @@ class TlsContext {
   // Becomes `renewed`. Streams that were made before break if that revokes their peers.
   void take_up(TlsContext renewed);
   std::shared_ptr<const Revocations> revocations() const { return revocations_; }
+
+  // Whether peers will still take this machine's certificate after so long. That needs all that
+  // vouch for it too.
+  bool is_valid_in(std::chrono::seconds wait) const;
+  std::chrono::seconds lifetime() const;  // of this machine's certificate, from start to end
 
   SSL_CTX* get() const { return context_.get(); }
   // Of the certificates in the authority's file, and of the one that vouches for this machine.

@@ -79,7 +79,7 @@ bool MountGateway::read(bool readable, Time now,
       } else if (kind == tunnel::Kind::kSegment && wire::is_mount(tunnel.mount)) {
         const auto packet = wire::parse_packet(reader.rest());
         if (!packet || packet->segment.source != tunnel.mount) continue;
-        const bool is_sign = packet->segment.destination_port == wire::kSignOfLifePort;
+        const bool is_sign = wire::is_sign_of_life(packet->segment);
         if (is_sign) tunnel.sign_of_life.assign(packet->bytes.begin(), packet->bytes.end());
         traffic |= !is_sign;
         take(*packet);

@@ -40,6 +40,7 @@ void DirtyPages::forget_unused_histories(Time now) {
 }
 
 void DirtyPages::dirtied(PageNumber page, Time now) {
+  if (unmaps_ && !awaiting_unmapping_.insert(page).second) return;
   History& history = history_of(page);
   if (((ticks_at(now) - history.protected_at) & kTickMask) > kQuickReturnTicks) {
     history.quick_returns = 0;
@@ -51,6 +52,12 @@ void DirtyPages::dirtied(PageNumber page, Time now) {
   } else {
     fresh_.push_back(page);
   }
+}
+
+void DirtyPages::replace(Pages pages) {
+  fresh_.assign(pages.begin(), pages.end());
+  hot_.clear();
+  awaiting_unmapping_.clear();
 }
 
 void DirtyPages::start_protecting(Time now, size_t most, Extents& stretches) {
@@ -65,7 +72,7 @@ void DirtyPages::start_batch(Time now, size_t most, Extents& stretches) {
   for (; most > 0 && !fresh_.empty(); --most) {
     size_t near = 1;
     while (fresh_.front() >= first_batched_ && near < fresh_.size() &&
-           fresh_[near] - fresh_[near - 1] <= kMaxGapInStretch) {
+           fresh_[near] - fresh_[near - 1] <= (unmaps_ ? 1 : kMaxGapInStretch)) {
       ++near;
     }
     protect_first(near < kMinPagesInStretch ? 1 : near, now, stretches);
@@ -83,6 +90,7 @@ void DirtyPages::protect_first(size_t count, Time now, Extents& stretches) {
   pages_in_stretch_.push_back(count);
   for (; count > 0; --count, fresh_.pop_front()) {
     history_of(fresh_.front()).protected_at = ticks_at(now);
+    if (unmaps_) awaiting_unmapping_.erase(fresh_.front());
     pending_.push_back(fresh_.front());
   }
 }

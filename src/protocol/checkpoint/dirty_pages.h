@@ -10,6 +10,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <memory>
 
@@ -21,9 +22,14 @@ namespace abreast::checkpoint {
 class DirtyPages {
  public:
   // Pages before `first_batched` are only ever protected singly.
-  explicit DirtyPages(PageNumber first_batched) : first_batched_(first_batched) {}
+  // If the guest `unmaps` pages to protect them, a stretch has no others, since it couldn't report
+  // which of those had been written.
+  explicit DirtyPages(PageNumber first_batched, bool unmaps = false)
+      : first_batched_(first_batched), unmaps_(unmaps) {}
 
   void dirtied(PageNumber page, Time now);
+  // Just these are dirty, apart from those that are being protected.
+  void replace(Pages pages);
 
   // Both append at most `most` stretches, each to be protected in one call, whose pages count as
   // dirty until confirm_protected(). The first gives single pages, the oldest first. The second
@@ -66,9 +72,13 @@ class DirtyPages {
   boost::unordered_flat_map<PageNumber, std::unique_ptr<Histories>> histories_;
   Time swept_at_{};
   PageNumber first_batched_;
+  bool unmaps_;
   // A page can be in more than one of these: its fault may be heard of before its protecting is.
   std::deque<PageNumber> fresh_;
   std::deque<Hot> hot_;
+  // Some of those two's. A guest that unmaps its own stack faults at once, so repeats of that page
+  // would never die out.
+  boost::unordered_flat_set<PageNumber> awaiting_unmapping_;
   std::deque<PageNumber> pending_;
   std::deque<size_t> pages_in_stretch_;  // divides up `pending_`
 };

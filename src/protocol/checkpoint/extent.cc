@@ -24,4 +24,9 @@ Extents without(const Extents& extents, const Extents& others) {
   return rest;
 }
 
+void drop_repeats(PageList& pages) {
+  std::ranges::sort(pages);
+  pages.erase(std::unique(pages.begin(), pages.end()), pages.end());
+}
+
 }  // namespace abreast::checkpoint

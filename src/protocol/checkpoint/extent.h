@@ -24,5 +24,7 @@ inline void append_page(PageNumber page, Extents& extents) {
 }
 // The pages of `extents` that are not in `others`. Both are in order.
 Extents without(const Extents& extents, const Extents& others);
+// Sorts them too.
+void drop_repeats(PageList& pages);
 
 }  // namespace abreast::checkpoint

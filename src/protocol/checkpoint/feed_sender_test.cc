@@ -7,7 +7,6 @@
 #include <random>
 
 #include "protocol/checkpoint/test_pair.h"
-#include "support/known_bug.h"
 
 namespace abreast::checkpoint {
 namespace {
@@ -79,6 +78,15 @@ struct WarmSpare : testing::Test, TestPair {
     return link->near.sent_bytes();
   }
 
+  void fail_to_join(TestImage& winner, Duration after) {
+    feed.reset();
+    link.emplace(spare);
+    ImageSender resync({winner, link->near, WorkerPool::alone(), kEpoch}, PageHashKey{3},
+                       kHistory + 2, false);
+    drive(resync, after);
+    link->receiver.hand_over();
+  }
+
   std::mt19937 random{1};
   TestImage spare{kPages};
   std::optional<ToSpare> link;
@@ -114,13 +122,20 @@ TEST_F(WarmSpare, AndIsSentThemAsItJoinsIfItWasNot) {
 
 TEST_F(WarmSpare, StaysWarmThroughAJoinThatFails) {
   drive(*feed, 200ms);
-  feed.reset();
-  link.emplace(spare);
-  ImageSender resync({primary, link->near, WorkerPool::alone(), kEpoch}, PageHashKey{3},
-                     kHistory + 2, false);
   ASSERT_TRUE(spare.warm_copy());
-  drive(resync, 5ms);
-  support::known_bug(700, [&] { EXPECT_TRUE(spare.warm_copy()); });
+  fail_to_join(primary, 5ms);
+  EXPECT_TRUE(spare.warm_copy());
+  EXPECT_LT(join(backup), kExtentsBytes + kPageBytes);
+}
+
+TEST_F(WarmSpare, AndIsSentWhateverThatJoinHadChangedOrCleared) {
+  drive(*feed, 200ms);
+  write(10 * kPageBytes, 2 * kPageBytes);
+  primary.write(30 * kPageBytes, Buffer(kPageBytes));
+  fail_to_join(primary, 20ms);
+  ASSERT_TRUE(spare.live == primary.live);
+  fail_to_join(backup, 0ms);
+  EXPECT_LT(join(backup), kExtentsBytes + 4 * kPageBytes);
 }
 
 // Words that were there before are not to be added to, whatever the new ones are.

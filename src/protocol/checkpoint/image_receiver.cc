@@ -20,6 +20,7 @@ void ImageReceiver::review() {
 void ImageReceiver::install() {
   ABREAST_CHECK(state_ == State::kArrived);
   tracker_.end_resync();
+  copy_before_join_.reset();
   review();
   if (sink_ != nullptr) sink_->commit();
   state_ = State::kInstalling;
@@ -55,6 +56,12 @@ ImageReceiver::Wait ImageReceiver::work(Time now) {
 
 void ImageReceiver::hand_over() {
   if (checkpoint_ > 1) tracker_.leftovers() = restorer_.stale_pages();
+  if (!copy_before_join_) return;
+  install_changes();
+  PageList& pages = copy_before_join_->changed_by_joins;
+  std::ranges::copy(log_.changed_since(log_.first_version()), std::back_inserter(pages));
+  drop_repeats(pages);
+  tracker_.warm_copy() = std::exchange(copy_before_join_, std::nullopt);
 }
 
 void ImageReceiver::start() {
@@ -66,9 +73,16 @@ void ImageReceiver::start() {
     state_ = State::kAwaitingAncestor;
     return;
   }
-  const std::optional<ShadowVersion> warm_copy = tracker_.warm_copy();
-  send(Kind::kVersion, bytes_of(warm_copy.value_or(ShadowVersion{})));
-  if (!warm_copy) own_extents_ = tracker_.restart(setup_.interruption_point);
+  if (const std::optional<WarmCopy>& copy = tracker_.warm_copy())
+    return send_version(copy->version, copy->changed_by_joins);
+  send_version({}, {});
+  own_extents_ = tracker_.restart(setup_.interruption_point);
+}
+
+void ImageReceiver::send_version(ShadowVersion version, const PageList& except_in) {
+  if (except_in.size() > kMostPagesInVersion)
+    return send(Kind::kVersion, bytes_of(ShadowVersion{}));
+  link_.send({bytes_of(header(Kind::kVersion)), bytes_of(version), bytes_of_all(except_in)});
 }
 
 Time ImageReceiver::review_due() const {
@@ -135,8 +149,8 @@ bool ImageReceiver::reads_messages() const {
 bool ImageReceiver::listen(Time now) {
   if (state_ == State::kArrived) return false;
   try {
-    // A standby's guest is parked until its first install, and so never works its backlog off.
-    const bool backlog_stays = checkpoint_ == 1 && guest_has_state_;
+    // A guest is parked until its first install, and so never works its backlog off.
+    const bool backlog_stays = checkpoint_ == 1;
     if (owes_caught_up_ && (backlog_stays || tracker_.backlog() <= kSmallBacklog)) {
       owes_caught_up_ = false;
       send(Kind::kCaughtUp);
@@ -214,12 +228,7 @@ void ImageReceiver::take_ancestor(const Message& message) {
   const ShadowVersion ancestor =
       Reader(message.body).take<ShadowVersion>().value_or(ShadowVersion{});
   require_of_peer(message.header.kind == Kind::kAncestor);
-  const PageList changed = log_.has(ancestor) ? log_.changed_since(ancestor) : PageList{};
-  if (log_.has(ancestor) && changed.size() <= kMostPagesInVersion) {
-    link_.send({bytes_of(header(Kind::kVersion)), bytes_of(ancestor), bytes_of_all(changed)});
-  } else {
-    send(Kind::kVersion, bytes_of(ShadowVersion{}));
-  }
+  log_.has(ancestor) ? send_version(ancestor, log_.changed_since(ancestor)) : send_version({}, {});
   state_ = State::kAwaitingKey;
 }
 
@@ -249,7 +258,7 @@ void ImageReceiver::take_extents(const Message& message) {
 // Each page within `extents` will be hashed or replaced, unless a warm copy has it already. All the
 // rest must become zeros.
 void ImageReceiver::begin_resync(const Extents& extents) {
-  const std::optional<ShadowVersion> warm_copy = std::exchange(tracker_.warm_copy(), std::nullopt);
+  std::optional<WarmCopy> warm_copy = std::exchange(tracker_.warm_copy(), std::nullopt);
   // A warm guest equals its shadow, wherever that is kept. A standby's has been reviewed.
   if (warm_copy || leftovers_) own_extents_ = without(log_.extents(), extents);
   prepare_shadow(extents, true);
@@ -258,16 +267,20 @@ void ImageReceiver::begin_resync(const Extents& extents) {
   append_pages(std::exchange(own_extents_, {}), pages_);
   restorer_.review({pages_});
   state_ = State::kListening;
-  if (!is_fed_) return;
-  // A feed from the same history changes only pages that are later than the copy's version.
-  const bool keeps_version = warm_copy && warm_copy->history == history_;
-  tracker_.warm_copy() = keeps_version ? warm_copy : ShadowVersion{};
+  if (is_fed_) {
+    // A feed from the same history changes only pages that are later than the copy's version.
+    const bool keeps_version = warm_copy && warm_copy->version.history == history_;
+    tracker_.warm_copy() = keeps_version ? std::move(warm_copy) : WarmCopy{};
+  } else if (warm_copy && log_.has(log_.first_version())) {
+    std::ranges::copy(pages_, std::back_inserter(warm_copy->changed_by_joins));
+    copy_before_join_ = std::move(warm_copy);
+  }
 }
 
 void ImageReceiver::take_version(Bytes version) {
   const ShadowVersion taken = Reader(version).take<ShadowVersion>().value_or(ShadowVersion{});
   require_of_peer(is_fed_ && taken.history == history_ && page_messages_owed_ == 0);
-  tracker_.warm_copy() = taken;
+  tracker_.warm_copy() = WarmCopy{.version = taken};
   progress_ = {};
   tell(ImageEvent::kCopyAdvanced);
 }

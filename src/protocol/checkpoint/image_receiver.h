@@ -62,6 +62,7 @@ class ImageReceiver final : public ImageEndpoint {
 
   Wait work(Time now);
   void start();
+  void send_version(ShadowVersion version, const PageList& except_in);
   Time review_due() const;
   void review_some();
   void review_all();
@@ -85,6 +86,8 @@ class ImageReceiver final : public ImageEndpoint {
   const bool guest_has_state_ = std::exchange(tracker_.guest_has_state(), false);
   // If it is set, the guest is a standby's and is still tracked, so its image needs no search.
   std::optional<PageList> leftovers_ = std::exchange(tracker_.leftovers(), std::nullopt);
+  // From a resync's start until its install. If that never comes, hand_over() gives it back.
+  std::optional<WarmCopy> copy_before_join_;
   ProofChecker* const checker_;
   ShadowLog& log_ = tracker_.shadow_log();
   Restorer restorer_{tracker_.image(), setup_.pool, &log_, sink_};

@@ -71,11 +71,6 @@ PageList pages_in(const Extents& extents) {
   return pages;
 }
 
-void drop_repeats(PageList& pages) {
-  std::ranges::sort(pages);
-  pages.erase(std::unique(pages.begin(), pages.end()), pages.end());
-}
-
 }  // namespace
 
 Writes ImageSender::PageQueue::take_part(size_t most) {

@@ -91,6 +91,8 @@ class ShadowLog {
   void agree() { history_.agreed = position(); }
   // The last such version. Its position is 0 if there was none.
   ShadowVersion agreed() const { return {history_.name, history_.agreed}; }
+  // The version that the present history began with. Only what is noted after advance() is later.
+  ShadowVersion first_version() const { return {history_.name, kFirstPosition}; }
   // The last version that both shadows had, given the other's agreed(). It may be no version.
   ShadowVersion common_ancestor(ShadowVersion others) const;
   // Whether that version is from this history, or one that it has branched from.

@@ -12,6 +12,11 @@
 
 namespace abreast::checkpoint {
 
+struct WarmCopy {
+  ShadowVersion version;
+  PageList changed_by_joins;  // that failed: the copy may lack its version in these pages
+};
+
 class Tracker {
  public:
   virtual ~Tracker() = default;
@@ -73,7 +78,7 @@ class Tracker {
   void set_sink(Sink* sink) { sink_ = sink; }
   // Set while this is a spare that has been fed. Its guest has never run, equals its shadow, and is
   // still tracked.
-  std::optional<ShadowVersion>& warm_copy() { return warm_copy_; }
+  std::optional<WarmCopy>& warm_copy() { return warm_copy_; }
   // Set for the next receiver, if the guest must stay whole through its resync.
   bool& guest_has_state() { return guest_has_state_; }
   // Set between two links, if tracking has gone on. The guest then differs from the shadow only in
@@ -84,7 +89,7 @@ class Tracker {
   std::optional<PageList> leftovers_;
   ShadowLog shadow_log_;
   Sink* sink_ = nullptr;
-  std::optional<ShadowVersion> warm_copy_;
+  std::optional<WarmCopy> warm_copy_;
   bool guest_has_state_ = false;
 };
 

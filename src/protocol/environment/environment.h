@@ -19,7 +19,7 @@
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/deploy_port.h"
 #include "protocol/environment/store_port.h"
-#include "protocol/wire/file_question.h"
+#include "protocol/wire/guest_records.h"
 #include "protocol/wire/tcp.h"
 
 namespace abreast::replica {
@@ -31,7 +31,7 @@ using Secret = std::array<uint8_t, 32>;
 enum class Channel {
   kControl,
   kStream,
-  kFeed,  // to a spare, which hears it as kStream. Nothing comes back
+  kFeed,  // to a spare, which hears it as kStream, and answers by that
 };
 
 // How far a pair's spare is from being able to join at once.
@@ -66,8 +66,14 @@ struct ArbiterRequest {
   int64_t least_tally = 0;     // with `most_tally`, nor may it be lower than this
   bool wants_notices = false;  // for a read
   bool is_decisive = false;    // a write that changes the record, or the one that prepares for that
-  // If a swap succeeds, this replaces a second notice of its writer's: see SavedNotice.
+  // If a swap succeeds, this replaces a second notice of its writer's: see SavedNotice. But a swap
+  // may land late, so it leaves a notice that sorts between these two, which was sent after it.
   std::string saved;
+  std::string saved_ceiling;
+
+  bool replaces_saved(const std::string& notice) const {
+    return !saved.empty() && (notice <= saved || notice >= saved_ceiling);
+  }
 };
 
 // One process of a member of the arbiter.
@@ -108,7 +114,7 @@ class GuestPort {
   // Whether it has such a copy, and the present guest is not of that.
   virtual bool keeps_other_guest_files(const std::string& /*twins*/) { return false; }
   // The guest has ended before its first park, as it does if an update has removed a library.
-  // Chooses an earlier copy for the next, and says whether there is one.
+  // Chooses other files for the next, and says whether there are any.
   virtual bool fall_back_on_kept_files() { return false; }
   virtual Fingerprint guest_fingerprint() = 0;
   // For a guest that starts empty, or is revived: gives it fresh entropy, and keeps no copy.
@@ -116,6 +122,8 @@ class GuestPort {
   virtual void resume_guest() = 0;
   // The guest must not finish that cut with more of either than these: see runaway_guard.h.
   virtual void guard_cut(uint64_t batch, uint8_t runaway_threads, uint8_t deadlocks) = 0;
+  // While it is parked at a cut that it has run.
+  virtual wire::Digests guest_digests() { return {}; }
   // Not during an install. It may lead to Node::on_guest_answer().
   virtual void ask_guest(const wire::FileQuestion& /*question*/) {}
   // For how long it has had a processor, if that can be told.
@@ -158,10 +166,15 @@ class LinkPort {
   // Rises as the other machine's kernel acknowledges the control channel, which it does even while
   // its replica is kept from running.
   virtual uint64_t control_acknowledged() = 0;
+  // A link is down once any of its connections has ended. Until the control channel has too, its
+  // messages are still delivered.
+  virtual bool control_has_ended() const { return true; }
   // Asks any machine for its Node::testimony(), whatever links either has. It may never come.
   virtual void ask_machine(uint64_t id, const std::string& address) = 0;
   // The least round trip that the link's handshakes took, or 0 if that isn't known.
   virtual Duration distance() const { return {}; }
+  // Then this machine can make no new link, though those that are up go on.
+  virtual bool certificate_has_expired() const { return false; }
 };
 
 class ImagePort {
@@ -210,9 +223,11 @@ class FeedPort {
  public:
   virtual ~FeedPort() = default;
 
-  virtual void start_feeding(uint64_t epoch) = 0;  // nothing more may be sent on Channel::kFeed
+  virtual void start_feeding(uint64_t epoch) = 0;
   virtual void pace_feed(checkpoint::FeedPace pace) = 0;
   virtual Warmth fed_spare() = 0;
+  // The next that has come by the present feed. No event tells of it.
+  virtual std::optional<Buffer> take_spares_message() { return std::nullopt; }
 };
 
 class ArbiterPort {
@@ -243,6 +258,10 @@ class Platform {
   virtual WallClock read_wall_clock() = 0;
 
   virtual void log(const std::string& sentence) = 0;
+  // An assertion has failed where to abort could end the last copy. The caller takes the safe way.
+  virtual void report_own_bug(const std::string& sentence) {
+    log(sentence + " That is a bug in Abreast: please report it.");
+  }
   // This replica can't go on. The process ends, with this sentence, before anything else happens.
   virtual void fail(const std::string& sentence) = 0;
 };

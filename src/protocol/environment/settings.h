@@ -18,6 +18,11 @@ inline constexpr size_t kDefaultMaxConnections = 262144;
 inline constexpr Duration kDefaultCheckpointSpacing = 5ms;
 inline constexpr Duration kDefaultHeartbeat = 10ms;
 inline constexpr Duration kDefaultPeerTimeout = 100ms;
+// A machine that stands still for this long keeps its place, and a takeover from one that is dead
+// still comes within 200 ms.
+inline constexpr Duration kLongestHiccup = 160ms;
+// See Triage. A partner that is well takes over, or goes alone, well within half of this.
+inline constexpr Duration kLongestSelfDoubt = 600ms;
 inline constexpr Duration kDefaultGuestTimeout = 300ms;
 inline constexpr Duration kDefaultLagLimit = 80ms;
 inline constexpr Duration kDefaultTouchInterval = 250ms;
@@ -76,6 +81,7 @@ struct Settings {
   Duration heartbeat = kDefaultHeartbeat;
   Duration peer_timeout = kDefaultPeerTimeout;
   Duration guest_timeout = kDefaultGuestTimeout;
+  Duration self_doubt = kLongestSelfDoubt;  // see config::self_doubt()
   bool drains_fast = false;
   Duration lag_limit = kDefaultLagLimit;
   // How often each replica of a pair rewrites the record.
@@ -86,6 +92,11 @@ struct Settings {
 
   // The least silence that is borne until a joiner is in the record.
   Duration joiner_timeout() const { return std::max(peer_timeout, kDefaultPeerTimeout); }
+  // No replica is put out for a shorter silence, though its lease may have ended. An operator who
+  // has shortened `peer_timeout` has said that the machines have no hiccups.
+  Duration least_patience() const {
+    return peer_timeout < kDefaultPeerTimeout ? Duration{} : kLongestHiccup + heartbeat;
+  }
   // The most that `peer_timeout` grows to, as the round trip does.
   Duration longest_timeout() const { return std::max(peer_timeout, kDefaultHoldLimit); }
 };

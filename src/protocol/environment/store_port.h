@@ -40,8 +40,9 @@ class StorePort {
   // shadow may be filled with that meanwhile, so that most pages cross as hashes.
   virtual void preload_shadow() {}
   // After load_image() and hang_up(): as start_guest(), but when the new guest starts empty, it has
-  // the files that the loaded one had. It runs the program that is on the disk now.
-  virtual void start_guest_on_files() {}
+  // the files that the loaded one had. It runs the program that is on the disk now. False if
+  // that can't be started: the guest is then of no use.
+  virtual bool start_guest_on_files() { return true; }
   // After load_image(), with the guest parked: it becomes the checkpoint again. Leads to the same.
   virtual void rewind_image() {}
 

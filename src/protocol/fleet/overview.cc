@@ -13,7 +13,7 @@ namespace abreast::fleet {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Presence, host, service, role, serving,
                                                 is_protected, epoch, note, connections, interval_ms,
                                                 written_unix_ms, spare, image_bytes, copies,
-                                                address, files, kept_files)
+                                                address, files, kept_files, room_bytes)
 
 namespace {
 

@@ -38,7 +38,8 @@ struct Presence {
   Copies copies;                // of a spare's
   std::string address;          // of its link
   std::set<std::string> files;  // the services that it has a file for
-  std::string kept_files;  // the name of the set that its guest was started from, if it is known
+  std::string kept_files;   // the name of the set that its guest was started from, if it is known
+  uint64_t room_bytes = 0;  // of a spare's, for one more copy
 
   // From an answer of the admin socket's.
   void take_status(const std::string& status);

@@ -30,17 +30,23 @@ struct Warming : testing::Test {
         sight.copies[service] = state;
         sight.free_bytes -= state == kWarm ? std::min(sizes[service], sight.free_bytes) : 0;
       }
+      if (other_spare) {
+        other_spare->written_unix_ms += other_spare_lives ? 1 : 0;
+        machines["other"] = encode_presence(*other_spare);
+      }
       if (plan.wants_machines(now)) sight.machines = machines;
       running = plan.step(now, sight);
     }
     return running;
   }
 
-  WarmingPlan plan{"here", UINT64_MAX, 1};
+  WarmingPlan plan{"here", "here:7400", UINT64_MAX, 1};
   Time now{1h};
   Listing machines;
   Services services;
   Services running;
+  std::optional<Presence> other_spare;
+  bool other_spare_lives = true;
   std::map<std::string, uint64_t> sizes;
   uint64_t free_bytes = 60 * kGib;
 };
@@ -66,6 +72,58 @@ TEST_F(Warming, GivesUpAPairThatDoesNotFeedItAndTriesAgainLater) {
   EXPECT_EQ(run_for(2s, ""), Services{"a"});
   EXPECT_EQ(run_for(10s, ""), Services{});
   EXPECT_EQ(run_for(40s), Services{"a"});
+}
+
+struct WarmingBesideAnother : Warming {
+  WarmingBesideAnother() {
+    add_pair("a", 1);
+    add_pair("b", 1);
+    add_pair("apart", 1, "", "elsewhere");
+    run_for(10s);
+  }
+
+  const Presence idle{.host = "there", .files = {"a", "b", "apart"}, .room_bytes = 9 * kGib};
+};
+
+TEST_F(WarmingBesideAnother, LeavesItOneOfTwoPairsThatShareAHost) {
+  other_spare = idle;
+  EXPECT_EQ(run_for(5s), (Services{"apart", "b"}));
+  add_pair("a", 1, kWarm);
+  other_spare.value().copies["a"] = kWarm;
+  EXPECT_EQ(run_for(60s), (Services{"apart", "b"}));
+}
+
+TEST_F(WarmingBesideAnother, TakesThatPairBackIfTheOtherFailsAndSeldomTriesAgain) {
+  Presence failing = idle;
+  failing.files = {"a"};
+  other_spare = failing;
+  EXPECT_EQ(run_for(5s).size(), 2);
+  int cold_s = 0;
+  for (int second = 0; second < 1000; ++second) cold_s += run_for(1s).size() == 2 ? 1 : 0;
+  EXPECT_LT(cold_s, 40);
+}
+
+TEST_F(WarmingBesideAnother, LeavesNothingToOneThatIsFullOrDead) {
+  Presence full = idle;
+  full.room_bytes = kGib;
+  other_spare = full;
+  EXPECT_EQ(run_for(5s).size(), 3);
+  other_spare.reset();
+  machines.erase("other");
+  run_for(2s);
+  other_spare = idle;
+  other_spare_lives = false;
+  EXPECT_EQ(run_for(5s).size(), 3);
+}
+
+TEST_F(Warming, SoonTakesAPairThatItLostToASpareWhichHasGone) {
+  add_pair("a", 1);
+  EXPECT_EQ(run_for(1s, ""), Services{"a"});
+  add_pair("a", 1, kWarm);
+  other_spare = {.copies = {{"a", kWarm}}};
+  EXPECT_EQ(run_for(8s, ""), Services{});
+  add_pair("a", 1);
+  EXPECT_EQ(run_for(3s), Services{"a"});
 }
 
 TEST_F(Warming, EndsTheLargestCopyWhenMemoryRunsShort) {

@@ -174,13 +174,24 @@ void Controller::follow_work(const Readings& readings, Duration elapsed) {
       readings.held_bytes >= tuning::kBytesHeldByDownloads / 2 && compared_.has_grown();
   if (image_is_loaded || network_is_loaded || outlet_is_loaded) loaded_at_ = now_;
 
-  const bool needs_level_image = paired_at_ || (readings.outruns_joiner && !throttles_resync());
+  const bool needs_level_image = paired_at_ || slows_guest_for_joiner(readings);
   // No client gains from a joiner yet, so none waits long for it.
   brake_.update(
       now_, needs_level_image && image_is_loaded && (effort.is_behind || effort.awaits_disk),
       readings.input_wait > settings_.heartbeat, paired_at_ ? Duration(1h) : hold_limit());
   if (effort.awaits_disk) awaited_disk_at_ = now_;
   if (image_is_loaded && pushes_back()) takes_turns_until_ = now_ + 2 * tuning::kLongestTurn;
+}
+
+// A backlog that is older than the first hold drains first. One that the holds have made must not
+// end them, or the joiner would lose what it had gained.
+bool Controller::slows_guest_for_joiner(const Readings& readings) {
+  if (!readings.outruns_joiner || throttles_resync()) return false;
+  const Duration left = brake_.holds() ? Duration{} : tuning::kJoinerLetsBacklogDrainFor;
+  backlog_may_drain_until_ = std::min(backlog_may_drain_until_, now_ + left);
+  // Where a lone primary answers nobody, clients wait for the joiner.
+  return now_ >= backlog_may_drain_until_ || readings.input_wait <= hold_limit() ||
+         settings_.pause_when_alone;
 }
 
 void Controller::follow_delays(const Readings& readings) {
@@ -196,6 +207,8 @@ void Controller::follow_delays(const Readings& readings) {
   if (twin_takes > std::max(readings.backup_lag, guest_timeout()) &&
       !settings_.alone_when_overloaded)
     loaded_at_ = now_;
+  // To drop it for that wait would lose its twin as surely as the checkpoint would.
+  if (readings.backup_suspects_primary) loaded_at_ = now_;
   unexplained_delay_ = std::min(replication_delay_, now_ - loaded_at_);
   if (own_delay_ + replication_delay_ > settings_.lag_limit) lagged_at_ = now_;
   if (!readings.lease_has_lapsed) leased_at_ = now_;
@@ -219,8 +232,9 @@ void Controller::ease_backlog(const Readings& readings, Causes causes) {
       std::max(own_delay_ + held_beyond_distance(readings), network_delay_);
   if (before_release + readings.release_wait >= tuning::kHoldRepeatsAt) {
     backlog_until_ = now_ + tuning::kHoldRepeatsAt;
-    const bool is_bulk = readings.held_bytes >= tuning::kBytesHeldByDownloads &&
-                         before_release + readings.release_wait < hold_limit();
+    const bool downloads = readings.held_bytes >= tuning::kBytesHeldByDownloads ||
+                           compared_.per_second() >= tuning::kBytesPerSecondOfDownloads;
+    const bool is_bulk = downloads && before_release + readings.release_wait < hold_limit();
     if (!is_bulk) pauses_matter_until_ = backlog_until_;
   }
   if (network_delay_ >= std::max(tuning::kCongestedAt, readings.guest_lag)) {
@@ -451,6 +465,7 @@ void Controller::on_backup_gone() {
   replication_delay_ = unexplained_delay_ = oldest_output_ = round_trip_ = earned_ = {};
   brake_ = {};
   takes_turns_until_ = {};
+  backlog_may_drain_until_ = Time::max();
   pushes_back_ = false;
 }
 

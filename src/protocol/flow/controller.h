@@ -69,8 +69,9 @@ struct Readings {
   Duration guest_busy{};
   std::optional<Duration> guest_ran;  // for how long it has had a processor
   std::optional<Duration> backups_guest_busy;
-  bool backup_only_waits = false;  // in periodic mode
-  bool backup_installs = false;    // its guest is then idle, however slow it would be
+  bool backup_only_waits = false;        // in periodic mode
+  bool backup_suspects_primary = false;  // and so holds a checkpoint back: see AnswerGuard
+  bool backup_installs = false;          // its guest is then idle, however slow it would be
   uint64_t packets = 0;
   uint64_t answers = 0;                  // each to another client than the one before
   std::optional<uint64_t> write_faults;  // while the guest's writes are tracked
@@ -119,10 +120,10 @@ class Controller {
   bool floods() const { return flood_valve_.is_open(); }
   // The queueing that the Pacer is to answer.
   Duration paced_queueing() const { return paced_queueing_; }
-  // A spare's feed stops altogether, and sooner, since no client gains from it now.
+  // A spare's feed stops altogether, and sooner, but only for the network. Any other backlog would
+  // stand without it too, and a spare that trails can't pair in time after a failure (rule 22).
   bool throttles_feed() const {
-    return network_delay_ > tuning::kThrottleFeedAt ||
-           guests_backlog_ > tuning::kThrottleResyncAt || has_backlog();
+    return network_delay_ > tuning::kThrottleFeedAt || (has_backlog() && congested());
   }
   bool has_backlog() const { return now_ < backlog_until_; }
   // And a replica's pauses may be why. Downloads grow until they fill the outlet, and so make a
@@ -148,6 +149,9 @@ class Controller {
   // what its twin has done sooner counts against it only from then on.
   Duration guest_off_work_for() const { return now_ - guest_worked_at_; }
   bool guest_is_saturated() const { return guest_busy_.per_second() > tuning::kSaturated; }
+  bool guest_has_processor() const {
+    return tuning::kMostlyStoppedAtOneIn * guest_just_ran_.per_second() > 1;
+  }
   bool primary_must_step_down() const;
   // Output waits for a checkpoint because the primary's own copying gets no processor.
   bool copier_is_starved() const;
@@ -222,6 +226,7 @@ class Controller {
   void follow_delays(const Readings& readings);
   void follow_work(const Readings& readings, Duration elapsed);
   void follow_network(const Readings& readings, Duration elapsed);
+  bool slows_guest_for_joiner(const Readings& readings);
   void ease_backlog(const Readings& readings, Causes causes);
   bool guest_runs(const Readings& readings) const;
   double backups_slowness() const;
@@ -257,6 +262,7 @@ class Controller {
   Time loaded_at_{};   // when load last explained all of it
   Brake brake_;
   Time takes_turns_until_{};
+  Time backlog_may_drain_until_ = Time::max();  // before the guest is held for this joiner
   Time awaited_disk_at_ = Time::min();
 
   Cause cause_ = Cause::kNone;

@@ -75,6 +75,15 @@ TEST_F(ControllerTest, BacklogThatDownloadsMakeAtTheOutletIsNotPutDownToTheBacku
   EXPECT_LT(run(5s), 10ms);
 }
 
+TEST_F(ControllerTest, NorWhileTheyHappenToHoldLittle) {  // bug 102
+  auto download = [&] { readings.compared_bytes += 100'000; };
+  run(30s, download);
+  readings.backup_stutters = true;
+  readings.held_bytes = 3 << 20;
+  readings.release_wait = 200ms;
+  EXPECT_EQ(run(5s, download), 5s);
+}
+
 TEST_F(ControllerTest, ButOneOfSmallAnswersIs) {
   readings.backup_stutters = true;
   readings.held_bytes = 2 << 20;
@@ -98,6 +107,33 @@ TEST_F(ControllerTest, FloodingPausesForLongerEachTimeThatItFillsTheNetwork) {
   EXPECT_GT(pause_after_congestion(), first);
   run(tuning::kFloodFillsWithin + 1s);
   EXPECT_EQ(pause_after_congestion(), first);
+}
+
+TEST_F(ControllerTest, SpareIsFedThoughCheckpointsOrTheGuestKeepClientsWaiting) {
+  readings.checkpoint_wait = 160ms;
+  run(200ms);
+  ASSERT_TRUE(controller.has_backlog());
+  EXPECT_FALSE(controller.throttles_feed());
+  readings.checkpoint_wait = {};
+  backups_guest_busy = 1ms;
+  EXPECT_EQ(run(3s, falling_behind(100us)), 3s);
+  ASSERT_TRUE(controller.has_backlog());
+  EXPECT_FALSE(controller.throttles_feed());
+}
+
+TEST_F(ControllerTest, ButNotBehindAQueueNorWhileItsBacklogDrains) {
+  readings.gateway_queueing = 5ms;
+  run(1ms);
+  EXPECT_TRUE(controller.throttles_feed());
+  readings.gateway_queueing = 30ms;
+  readings.release_wait = 200ms;
+  run(1ms);
+  readings.gateway_queueing = {};
+  run(50ms);
+  EXPECT_TRUE(controller.throttles_feed());
+  readings.release_wait = {};
+  run(200ms);
+  EXPECT_FALSE(controller.throttles_feed());
 }
 
 TEST_F(ControllerTest, BackupThatHangsMeetsEachStepInTurn) {
@@ -368,7 +404,39 @@ TEST_F(ImageIsBehind, ButAJoinerLeavesAGuestWithALongBacklogMostOfItsTime) {
     readings.image_bytes += 100'000;
     if (controller.pushes_back()) held += 1ms;
   });
-  support::known_bug(430, [&] { EXPECT_LT(held, 5s); });
+  EXPECT_LT(held, 5s);
+}
+
+struct JoinerIsOutrun : ImageIsBehind {
+  JoinerIsOutrun() {
+    controller.on_backup_gone();
+    readings.backup_lag = {};
+    readings.outruns_joiner = true;
+  }
+  // Clients need `load` of each ms of the guest's. Says for how long the guest was held.
+  Duration serve(Duration time, Duration load) {
+    Duration held{};
+    run(time, [&] {
+      readings.image_bytes += 100'000;
+      const Duration ran = controller.pushes_back() ? 0ms : 1ms;
+      held += 1ms - ran;
+      readings.input_wait = std::max(readings.input_wait + load - ran, Duration{});
+    });
+    return held;
+  }
+};
+
+TEST_F(JoinerIsOutrun, AnEarlierBacklogDrainsAndThenTheGuestIsSlowed) {
+  readings.input_wait = 2s;
+  serve(3s, 500us);
+  EXPECT_LT(readings.input_wait, 1s);
+  EXPECT_GT(serve(4s, 500us), 2s);
+}
+
+TEST_F(JoinerIsOutrun, AnOverloadThatLastsDoesNotCostTheSecondCopy) {
+  readings.input_wait = 2s;
+  serve(10s, 1200us);
+  EXPECT_GT(serve(4s, 1200us), 2s);
 }
 
 TEST_F(ControllerTest, GuestIsHeldWhileItsImageWaitsForTheDisk) {

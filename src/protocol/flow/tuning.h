@@ -114,10 +114,6 @@ inline constexpr Duration kCopierIsLoadedAfter = 40ms;
 
 // Telling who is sick: see triage.h.
 
-// A partner that is well takes over, or goes alone, well within the first of these. With the
-// second, a replica whose partner is dead still acts before clients' third repeat.
-inline constexpr Duration kDoubtfulReplicaWaits = 300ms;
-inline constexpr Duration kSickReplicaWaits = 600ms;
 // A backup that has not taken over by then, though it was asked to, can't.
 inline constexpr Duration kTakeoverComesWithin = 500ms;
 // Three probes of the gateway.
@@ -265,12 +261,18 @@ inline constexpr Duration kGuestLagInBacklog = 20ms;
 inline constexpr int kTimersShareOfLagIsOneIn = 4;
 // Answers that have waited that long are far fewer bytes than this: 1 MiB at the main load.
 inline constexpr size_t kBytesHeldByDownloads = 4 << 20;
+// What they hold comes and goes with the bound on output in flight. Their rate doesn't, and is
+// over twice the main load's.
+inline constexpr double kBytesPerSecondOfDownloads = 24 << 20;
 // Input is pushed back at this many lag limits. At one, that would hide a backup that is too slow.
 inline constexpr int kPushBackAtLagLimits = 2;
 // A guest is held once the copy of its image has been behind for this long, which no hiccup is.
 // While it works off the input that waited through its last hold, it may run for the second.
 inline constexpr Duration kShortestTurn = 40ms;
 inline constexpr Duration kLongestTurn = 160ms;
+// A guest that works off a backlog writes as fast as it can, and so outruns a joiner. It gets this
+// long before it is held for that. Then it is overloaded, and the second copy comes first.
+inline constexpr Duration kJoinerLetsBacklogDrainFor = 10s;
 // No fault holds output for 1 s. A backup's lease ends this many hold limits after the oldest
 // output was made, however slow the link, which leaves time for the arbiter and for the guest to
 // resend.
@@ -473,8 +475,8 @@ inline constexpr double kLoadedDiskOverUsual = 3;
 inline constexpr double kLeastLoadedDiskBytesPerSecond = 16 << 20;
 inline constexpr double kSoundDiskBytesPerSecond = 100 << 20;
 // A large write is synced in parts, and the time that quick ones leave is kept for a slow one. Any
-// more would let a disk that hangs just then hold output for too long.
-inline constexpr Duration kMostTimeKeptForSync = 700ms;
+// more would let a disk that hangs just then hold output for a second.
+inline constexpr Duration kMostTimeKeptForSync = 350ms;
 inline constexpr Duration kDiskHasHungAfter = 3s;
 // After it has closed its last listener, if it is going to.
 inline constexpr Duration kServerEndsWithin = 300ms;

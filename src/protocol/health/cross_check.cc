@@ -27,13 +27,20 @@ bool CrossCheck::is_possible() const {
 void CrossCheck::vouch() {
   if (!is_possible() || clocks_.awake < vouched_at_ + kVouchEvery) return;
   // The backup would hold the pings that were not bounced against its own card.
-  if (clocks_.awake < kept_a_ping_at_ + tuning::kSickReplicaWaits) return;
+  if (clocks_.awake < kept_a_ping_at_ + kLongestSelfDoubt) return;
   vouched_at_ = clocks_.awake;
   const wire::MacAddress backup = partner_.value_or(wire::MacAddress{});
   frame_.clear();
   wire::append_frame(frame_, {backup, settings_.mac, wire::kEtherTypeArp});
   wire::append_arp(frame_, {false, settings_.mac, {}, backup, settings_.service_address});
   port_.send_probe(frame_);
+}
+
+// Frames that the lease's end overtakes on their way out are dropped.
+void CrossCheck::follow_bounces(bool has_lease) {
+  if (!is_bouncing_) return;
+  if (!has_lease) kept_a_ping_at_ = clocks_.awake;
+  is_bouncing_ = has_lease && !port_.frames_have_left();
 }
 
 void CrossCheck::on_arp(const wire::Arp& arp) {
@@ -66,7 +73,10 @@ bool CrossCheck::on_echo(const wire::Echo& echo, bool has_lease) {
   const auto burst = static_cast<uint16_t>(echo.token);
   if (echo.source != settings_.service_address || (id != kOutwardId && id != kBouncedId))
     return false;
-  if (id == kOutwardId && has_lease && is_possible()) ping(kBouncedId, burst);
+  if (id == kOutwardId && has_lease && is_possible()) {
+    ping(kBouncedId, burst);
+    is_bouncing_ = true;
+  }
   if (id == kOutwardId && !has_lease) kept_a_ping_at_ = clocks_.awake;
   if (id == kBouncedId && burst == burst_ && unanswered_ > 0) --unanswered_;
   return true;

@@ -28,6 +28,9 @@ class CrossCheck {
   // are by the awake clock.
   void ping_partner(Time silent_since);
 
+  // The primary calls it in each round, before any vouch().
+  void follow_bounces(bool has_lease);
+
   void on_arp(const wire::Arp& arp);
   // True if it was one of this class's own.
   bool on_echo(const wire::Echo& echo, bool has_lease);
@@ -52,6 +55,7 @@ class CrossCheck {
   Time partner_vouched_at_ = Time::min();
   Time pinged_at_ = Time::min();
   Time kept_a_ping_at_ = Time::min();  // for want of a lease
+  bool is_bouncing_ = false;           // some may have yet to leave
   uint16_t burst_ = 0;
   int unanswered_ = 0;
   Buffer frame_;

@@ -8,6 +8,7 @@
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/environment.h"
 #include "protocol/environment/settings.h"
+#include "protocol/health/datagram_copies.h"
 #include "protocol/wire/ethernet.h"
 
 namespace abreast::replica {
@@ -31,11 +32,19 @@ class SharedMac {
   bool is_lossy() const;
 
   // TCP discards a segment that both replicas pass on, but nothing discards such a datagram. So one
-  // is taken only by a replica that was the primary already when it arrived, and is never relayed.
+  // is taken only by a replica that was the primary already when it arrived, and that was not
+  // streamed it before. It is never relayed.
   void note_role(bool is_primary) {
     primary_since_ = is_primary ? std::min(primary_since_, clocks_.now) : Time::max();
   }
-  bool takes_datagram(Duration waited) const { return clocks_.now - waited > primary_since_; }
+  bool takes_datagram(const wire::Segment& datagram, Duration waited) {
+    const bool came_to_primary = clocks_.now - waited > primary_since_;
+    const bool is_copy = copies && copies->on_heard(datagram, clocks_.now, !came_to_primary);
+    return came_to_primary && !is_copy;
+  }
+
+  // A backup begins it anew with the first input that it is streamed.
+  std::optional<DatagramCopies> copies;
 
  private:
   FramePort& port_;

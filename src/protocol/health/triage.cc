@@ -217,7 +217,8 @@ Duration Triage::shared_forbearance() const {
                   tuning::kLongestBeforeTakeover);
 }
 
-// A machine that stands still as a whole looks dead, so only its past speaks for it.
+// A machine that stands still as a whole looks dead, so beyond a hiccup only its past speaks for
+// it.
 Duration Triage::primarys_forbearance() const {
   return partner_is_only_held_up() ? tuning::kLongestForbearance
                                    : bearable(partners_longest_pause());
@@ -270,8 +271,8 @@ bool Triage::may_put_out() {
   if (is_cleared_) return true;
   if (guest_stands_still() && !(hears_partner() && partner_->guest_stands_still != 0)) return false;
   const Grade own = grade();
-  const Duration wait = own == Grade::kSick       ? tuning::kSickReplicaWaits
-                        : own == Grade::kDoubtful ? tuning::kDoubtfulReplicaWaits
+  const Duration wait = own == Grade::kSick       ? settings_.self_doubt
+                        : own == Grade::kDoubtful ? settings_.self_doubt / 2
                                                   : Duration{};
   is_cleared_ = clocks_.now >= *wanted_since_ + wait;
   return is_cleared_;
@@ -348,7 +349,7 @@ Health Triage::machines_health(const Symptoms& symptoms) const {
   const bool must_part = verdict_since_ && hears_partner() && !is_cleared_;
   if (must_part && symptoms.copier_is_starved) return Health::kCopierStarved;
   const bool stays_in_doubt = must_part && symptoms.backup_must_go != Cause::kBackup &&
-                              clocks_.now > *verdict_since_ + tuning::kDoubtfulReplicaWaits / 2;
+                              clocks_.now > *verdict_since_ + settings_.self_doubt / 4;
   const bool loses_more =
       loss_ > partner_->loss || (symptoms.loses_pings && !partners_card_is_worse());
   if (symptoms.backup_reaches_clients && (is_lossy_ || (stays_in_doubt && loses_more)))

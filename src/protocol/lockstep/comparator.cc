@@ -278,6 +278,7 @@ Comparator::Differences Comparator::differences() const {
     } else if (connection.diverged()) {
       found.has_others = true;
       found.backup_owes_answers |= connection.owes_answer(kBackup);
+      found.primary_has_dropped_client |= connection.primary_has_dropped_client();
     }
   }
   return found;

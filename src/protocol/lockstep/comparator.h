@@ -73,6 +73,7 @@ class Comparator {
     bool primary_owes_answers = false;
     bool backup_owes_answers = false;
     bool has_others = false;
+    bool primary_has_dropped_client = false;
   };
   Differences differences() const;
   // A report of the primary's from after a cut. It counts only towards what that owes.

@@ -503,7 +503,9 @@ wire::Segment Connection::keepalive() const {
 
 wire::Segment Connection::segment(uint8_t flags, Position start, Bytes payload) const {
   uint64_t window = released_.window_end - std::min(released_.ack, released_.window_end);
-  if ((flags & wire::kSyn) == 0) window >>= window_shift_;
+  window >>= window_shift_;
+  // A SYN's is not scaled, but may offer no more than the next segment can say.
+  if ((flags & wire::kSyn) != 0) window <<= window_shift_;
   wire::Segment segment = segment_to(tuple_);
   segment.sequence = wire::sequence_at(start);
   segment.ack = wire::sequence_at(released_.ack);

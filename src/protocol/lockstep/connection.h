@@ -118,6 +118,13 @@ class Connection {
   bool owes_answer(Side side) const {
     return sides_[side].owes_answer && !sides_[side].awaits_room;
   }
+  // They differ in that the primary has closed where its twin wrote on, or that it alone has reset.
+  bool primary_has_dropped_client() const {
+    const Stream& primary = sides_[kPrimary];
+    return diverged_ && (cause_ == Cause::kClosing || cause_ == Cause::kResetting) &&
+           (primary.fin || primary.reset) && primary.data_end == agreed_end() &&
+           !sides_[kBackup].reset;
+  }
   // take() does this too.
   void note_answer(Side side, const Report& report);
   // Neither side waits for the other.

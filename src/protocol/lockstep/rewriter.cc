@@ -17,6 +17,11 @@ Rewriter::Inbound Rewriter::inbound(const wire::Segment& segment) const {
   return {offset.incarnation, segment.ack + offset.guest_minus_wire};
 }
 
+Sequence Rewriter::start_for_successor(const wire::Segment& syn, Incarnation name) const {
+  const Offset present = find({syn.source, syn.source_port, syn.destination_port});
+  return initial_sequence(name, present.tuple) + present.guest_minus_wire;
+}
+
 std::optional<Report> Rewriter::outbound(const wire::OutPacket& header,
                                          const wire::Segment& segment) {
   wire::Tuple tuple{segment.destination, segment.destination_port, segment.source_port};
@@ -33,7 +38,7 @@ std::optional<Report> Rewriter::outbound(const wire::OutPacket& header,
     if (!segment.has(wire::kSyn)) return std::nullopt;
     offset = {tuple, header.incarnation,
               segment.sequence.distance_from(initial_sequence(header.incarnation, tuple))};
-    change(offset);
+    if ((header.flags & wire::OutPacket::kBesideAnother) == 0) change(offset);
   }
   wire::SynOptions options = segment.options;
   options.permits_sack = segment.has(wire::kSyn) && header.permits_sack != 0;

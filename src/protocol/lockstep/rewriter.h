@@ -40,6 +40,9 @@ class Rewriter {
   };
   // The connection that a client's segment is for, and its ACK number as the guest counts.
   Inbound inbound(const wire::Segment& segment) const;
+  // For a SYN that is given `name`: where the guest must begin that connection, for it to have the
+  // offset of the one that has the tuple now.
+  Sequence start_for_successor(const wire::Segment& syn, Incarnation name) const;
   void prefetch_inbound(const wire::Segment& segment) const {
     offsets_.prefetch({segment.source, segment.source_port, segment.destination_port});
   }

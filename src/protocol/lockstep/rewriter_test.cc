@@ -27,6 +27,25 @@ TEST(Rewriter, ReplacedIncarnationNeitherSpeaksNorTakesTheNewOneAway) {
   EXPECT_EQ(twins.translated_ack(kPrimary, reused, 0), 0U);
 }
 
+TEST(Rewriter, ASuccessorSharesTheOffsetAndTakesTheTupleOnlyWhenItClaimsIt) {
+  Twins twins;
+  const Flow old = twins.open();
+  Rewriter& rewriter = twins.rewriter(kPrimary);
+  const wire::Segment from_client{.source = old.tuple.client,
+                                  .source_port = old.tuple.client_port,
+                                  .destination_port = old.tuple.service_port};
+  const Sequence translated = rewriter.inbound(from_client).ack;
+  wire::Segment syn_ack = segment_to(old.tuple);
+  syn_ack.flags = wire::kSyn | wire::kAck;
+  syn_ack.sequence = rewriter.start_for_successor(from_client, 2);
+  for (const uint8_t flags : {wire::OutPacket::kBesideAnother, uint8_t{0}}) {
+    const auto report = rewriter.outbound({.flags = flags, .incarnation = 2}, syn_ack);
+    EXPECT_EQ(report.value_or(Report{}).sequence, rewriter.initial_sequence(2, old.tuple));
+    EXPECT_EQ(rewriter.inbound(from_client).incarnation, flags != 0 ? old.incarnation : 2);
+    EXPECT_EQ(rewriter.inbound(from_client).ack, translated);
+  }
+}
+
 TEST(Rewriter, OnlyAResetMayBeSentForNoConnection) {
   Twins twins;
   wire::Segment segment = segment_to(Flow{}.tuple);

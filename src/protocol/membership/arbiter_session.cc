@@ -17,6 +17,8 @@ constexpr Duration kForgetAfter = 2s;
 constexpr Duration kElectionTakes = 1s;
 // A takeover needs several answers in a row, so a lucky one among late ones shows nothing.
 constexpr Duration kPromptAgainAfter = 600ms;
+// Once lateness has recurred, even a few prompt seconds may be luck.
+constexpr Duration kReliableAgainAfter = 5s;
 constexpr size_t kMaxUnanswered = 8;
 // How long an operator waits for the other replica to be heard, before it is taken to be gone.
 constexpr Duration kPartnerAnswersWithin = 500ms;
@@ -91,8 +93,10 @@ void ArbiterSession::write() {
                          .least_version = version_,
                          .next = encode_record(next_.value_or(record_))};
   request.least_tally = tally_;
-  if (saved_.batch != 0)
-    request.saved = encode_saved_notice({self_.name, record_.lineage, saved_, logged_batch_});
+  if (const SavedNotice notice = saved_notice(); notice.position.batch != 0) {
+    request.saved = encode_saved_notice(notice, self_.incarnation, last_request_id_ + 1);
+    request.saved_ceiling = saved_notices_ceiling(self_.incarnation);
+  }
   request.is_decisive = next_ || wanted_since_;
   request.send_by = clocks_.now + kWriteLeavesWithin;
   if (record_.names(self_)) {
@@ -100,6 +104,27 @@ void ArbiterSession::write() {
     (is_alone() ? request.most_version : request.most_tally) = most;
   }
   ask(std::move(request));
+  unanswered_.at(last_request_id_).noted_batch = batch_to_note();
+}
+
+SavedNotice ArbiterSession::saved_notice() const {
+  const Record& written = next_ ? *next_ : record_;
+  if (record_.primary == self_ && written.counts_only(partners_saved_.machine))
+    return partners_saved_;
+  return {self_.name, record_.lineage, saved_, logged_batch_};
+}
+
+uint64_t ArbiterSession::batch_to_note() const {
+  const SavedNotice notice = saved_notice();
+  return (next_ ? *next_ : record_).counts_only(notice.machine) ? notice.position.batch : 0;
+}
+
+// One at a time while they succeed, so a busy arbiter gets fewer.
+void ArbiterSession::hasten_notice(uint64_t batch) {
+  if (std::min(batch, batch_to_note()) <= noted_batch_ || trust_ != Trust::kSound ||
+      writes_are_held_ || rival_)
+    return;
+  advance(vouched_at_ == asked_at_ ? Duration{} : kOvertakeAfter);
 }
 
 void ArbiterSession::ask(ArbiterRequest request) {
@@ -149,13 +174,32 @@ void ArbiterSession::vouch(const ArbiterReply& reply, const Asked& asked) {
   version_ = std::max(version_, reply.version);
   if (rival_ || doubts_answers_) return;
   vouched_at_ = std::max(vouched_at_, asked.at);
+  noted_batch_ = std::max(noted_batch_, asked.noted_batch);
   round_trip_ = clocks_.now - asked.at;
-  if (reply.is_late) late_at_ = clocks_.now;
+  answered_at_ = std::max(answered_at_, asked.at);
+  if (reply.is_late) {
+    if (clocks_.now > late_at_ + kReliableAgainAfter) first_late_at_ = clocks_.now;
+    late_at_ = clocks_.now;
+    // One hiccup delays all the requests that are on their way.
+    if (asked.at >= first_late_at_) unreliable_until_ = clocks_.now + kReliableAgainAfter;
+  }
   if (clocks_.now > late_at_ + kPromptAgainAfter) in_touch_at_ = std::max(in_touch_at_, asked.at);
 }
 
 bool ArbiterSession::is_out_of_touch(Duration interval) const {
   return clocks_.now > in_touch_at_ + interval + kElectionTakes;
+}
+
+bool ArbiterSession::is_cut_off(Duration interval) const {
+  return clocks_.now > answered_at_ + interval + kElectionTakes;
+}
+
+bool ArbiterSession::is_long_silent(Duration interval) const {
+  return silent_for() > interval + kElectionTakes;
+}
+
+bool ArbiterSession::is_unreliable(Duration interval) const {
+  return is_out_of_touch(interval) || clocks_.now < unreliable_until_;
 }
 
 void ArbiterSession::judge(const std::optional<Record>& found, const ArbiterReply& reply,
@@ -195,17 +239,22 @@ void ArbiterSession::judge_own_lineage(const Record& found, const ArbiterReply& 
         found.epoch >= record_.epoch && found.primary != record_.primary && found != next_;
     return distrust(forked ? Trust::kForeign : Trust::kRolledBack);
   }
+  // A copy that was put out before its first write would otherwise stand by with its old state.
+  if (found.names(self_) && (found == record_ || !is_alone()) && !accounts_for(reply)) {
+    has_copy_ = true;
+    return distrust(Trust::kForeign);
+  }
   if (found != record_) {
     adopt(found, reply.version);
     accounts_for(reply);
     return;
   }
-  if (asked.knew_of_rival || !accounts_for(reply)) return distrust(Trust::kForeign);
+  if (asked.knew_of_rival) return distrust(Trust::kForeign);
   shown_record_at_ = clocks_.now;
   if (is_joining() && !writes_are_held_) vouch(reply, asked);
 }
 
-// For an answer that shows record().
+// For an answer that shows record(), or in a pair a later one.
 bool ArbiterSession::accounts_for(const ArbiterReply& reply) {
   tally_ = std::max(tally_, reply.tally.value_or(0));
   const std::optional<int64_t> count = is_alone() ? reply.version : reply.tally;
@@ -238,13 +287,14 @@ void ArbiterSession::adopt(const Record& record, int64_t version) {
   if (!is_same_restoration(record, record_)) tally_ = 0;
   if (record.epoch != record_.epoch) epoch_began_at_ = clocks_.now;
   lonely_writes_ = 0;
+  noted_batch_ = 0;
   record_ = record;
   version_ = version;
   own_writes_ = is_alone() ? WriteCount(version) : WriteCount();
   trust_ = Trust::kSound;
   next_.reset();
   wanted_since_.reset();
-  forked_ = saw_other_branch_ = partner_awaits_ = false;
+  forked_ = has_copy_ = saw_other_branch_ = partner_awaits_ = false;
   if (rival_ && !is_rival(*rival_)) rival_.reset();
   inquiry_.reset();
   unanswered_.clear();  // they were about the old record
@@ -318,13 +368,17 @@ void ArbiterSession::on_notice(const Testimony& notice) {
 bool ArbiterSession::on_testimony(const Testimony& testimony) {
   const Record& theirs = testimony.record.value();
   on_living_replica(testimony.witness, theirs);
-  if (partner() == nullptr || testimony.witness != *partner() || !theirs.names(self_)) return false;
-  // The partner has put it out and got no further, so the arbiter has lost nothing that matters.
-  if (trust_ == Trust::kRolledBack && !forked_ && !testimony.has_lost_record &&
-      theirs.stands_by(self_) && theirs.is_later_than(record_) && theirs == found()) {
+  if (partner() == nullptr || testimony.witness != *partner()) return false;
+  // The partner has put it out, with all that it had released, and the arbiter has the partner's
+  // record. So the arbiter has lost nothing that matters.
+  const bool is_put_out = is_same_restoration(theirs, record_) && theirs.is_later_than(record_) &&
+                          theirs.primary != self_ && theirs.backup != self_;
+  if (trust_ != Trust::kSound && is_put_out && !has_copy_ && !testimony.has_lost_record &&
+      theirs == found()) {
     tally_ = 0;
     adopt(theirs, seen_version_);
   }
+  if (!theirs.names(self_)) return false;
   // As its heartbeats would say, if they were heard. Its arbiter may not be this replica's.
   if (testimony.has_lost_record && theirs.primary == testimony.witness &&
       theirs.restoration >= record_.restoration)

@@ -55,6 +55,12 @@ class ArbiterSession {
   Duration round_trip() const { return round_trip_; }
   // Writes that are made every `interval` have failed for longer than an election takes.
   bool is_out_of_touch(Duration interval) const;
+  // And none has even been answered late.
+  bool is_cut_off(Duration interval) const;
+  // Or they have lately been late again and again. A takeover might then not be in time.
+  bool is_unreliable(Duration interval) const;
+  // silent_for() is longer than such writes and an election would explain.
+  bool is_long_silent(Duration interval) const;
 
   // Keeps writing, at least every `interval`.
   void advance(Duration interval);
@@ -63,7 +69,14 @@ class ArbiterSession {
   // For the SavedNotice of each write from now on.
   void note_saved(const store::Position& position) { saved_ = position; }
   void note_logged(uint64_t batch) { logged_batch_ = batch; }
+  void note_partners_saved(const std::string& machine, const store::Position& position) {
+    partners_saved_ = {machine, record_.lineage, position};
+  }
   const store::Position& saved() const { return saved_; }
+  // If only one disk counts: the last batch that the arbiter is known to have been told it has.
+  uint64_t noted_batch() const { return noted_batch_; }
+  // Output through that batch waits to be noted, so it writes as soon as that would help.
+  void hasten_notice(uint64_t batch);
 
   // While writes are held, it only looks at the record. Nothing vouches for this replica then.
   void hold_writes(bool held);
@@ -144,6 +157,7 @@ class ArbiterSession {
     bool writes;
     bool knew_of_rival;
     int64_t least_tally;
+    uint64_t noted_batch = 0;
   };
 
   struct Inquiry {
@@ -159,6 +173,8 @@ class ArbiterSession {
   void on_living_replica(const Member& witness, const Record& theirs);
   bool can_follow(const Record& found) const;
   size_t unanswered_writes() const;
+  SavedNotice saved_notice() const;
+  uint64_t batch_to_note() const;
   void look();
   void write();
   void ask(ArbiterRequest request);
@@ -179,6 +195,8 @@ class ArbiterSession {
   Record record_;
   store::Position saved_;
   uint64_t logged_batch_ = 0;
+  SavedNotice partners_saved_;
+  uint64_t noted_batch_ = 0;
   int64_t version_;
   // Its own, since the last restoration. The partner's writes may hide a rollback from the version.
   int64_t tally_ = 0;
@@ -189,6 +207,7 @@ class ArbiterSession {
   int64_t seen_version_ = 0;
   bool forked_ = false;            // it has been kForeign, whatever it is now
   bool saw_other_branch_ = false;  // a record of this lineage that can't follow from record_
+  bool has_copy_ = false;          // see WriteCount
   std::optional<Record> rival_;
   uint64_t greatest_restoration_ = 0;  // that anybody is known to have had
   bool writes_are_held_ = false;
@@ -203,6 +222,9 @@ class ArbiterSession {
   Duration round_trip_{};
   Time late_at_ = Time::min();
   Time in_touch_at_ = clocks_.now;  // outlasts a change of the record
+  Time answered_at_ = clocks_.now;  // the same, but late answers count too
+  Time first_late_at_{};            // of those that have come with no long gap
+  Time unreliable_until_ = Time::min();
   Time epoch_began_at_ = clocks_.now;
   int lonely_writes_ = 0;
   int64_t others_writes_ = 0;

@@ -65,6 +65,26 @@ TEST_F(ArbiterSessionTest, NorDoesALuckyAnswerAmongLateOnes) {
   EXPECT_FALSE(session.is_out_of_touch(100ms));
 }
 
+TEST_F(ArbiterSessionTest, LatenessThatRecursIsRememberedButIsNoOutage) {
+  const auto answer_late = [&] {
+    ArbiterReply reply = arbiter.answer(next_request());
+    clocks.now += 400ms;
+    reply.is_late = true;
+    session.on_reply(reply);
+  };
+  answer_late();
+  for (int turn = 0; turn < 10; ++turn) exchange();
+  EXPECT_FALSE(session.is_unreliable(100ms));
+  for (int turn = 0; turn < 10; ++turn) answer_late();
+  EXPECT_FALSE(session.is_cut_off(100ms));
+  for (int turn = 0; turn < 40; ++turn) exchange();
+  EXPECT_TRUE(session.is_unreliable(100ms));
+  for (int turn = 0; turn < 15; ++turn) exchange();
+  EXPECT_FALSE(session.is_unreliable(100ms));
+  clocks.now += 1200ms;
+  EXPECT_TRUE(session.is_cut_off(100ms));
+}
+
 TEST_F(ArbiterSessionTest, VersionThatItHasOnlyLookedAtExposesARollback) {
   const ScriptedArbiter snapshot = arbiter;
   arbiter.write(kPaired);

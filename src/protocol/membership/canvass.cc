@@ -39,7 +39,8 @@ Canvass::Canvass(Environment& environment, const Settings& settings, const Clock
       clocks_(clocks),
       last_request_id_(last_request_id),
       session_(session),
-      latest_seen_(decode_record(environment.kept_record())) {}
+      latest_seen_(decode_record(environment.kept_record())),
+      is_hearsay_(!is_first_hand(environment.kept_record())) {}
 
 void Canvass::meet(const Record& record, bool is_in_use) {
   // Otherwise its introduction could replace a notice of a later state, from its last life.
@@ -48,9 +49,11 @@ void Canvass::meet(const Record& record, bool is_in_use) {
       (latest_seen_->lineage == record.lineage && !latest_seen_->is_later_than(record));
   const bool stands_by = !session_ && record.backup && knows_no_better;
   const bool is_overtaken = !is_in_use && latest_seen_ && latest_seen_->is_later_than(record);
-  if (record != latest_seen_ && !is_overtaken) {
+  has_seen_record_in_use_ |= is_in_use;
+  if ((record != latest_seen_ && !is_overtaken) || (is_hearsay_ && is_in_use)) {
     latest_seen_ = record;
-    environment_.keep_record(encode_record(record));
+    is_hearsay_ = !has_seen_record_in_use_;
+    environment_.keep_record(encode_kept_record(record, is_hearsay_));
   }
   stands_by_for_ =
       stands_by ? std::optional(Era(record.lineage, record.restoration)) : std::nullopt;
@@ -79,7 +82,8 @@ void Canvass::advance() {
   while (!rounds_.empty() && rounds_.front().asked_at + kForgetAfter < now) rounds_.pop_front();
   const bool is_held_back = session_->is_held_back();
   const bool arbiter_is_back = !std::exchange(was_held_back_, is_held_back) && is_held_back;
-  const bool is_due = rounds_.empty() || now >= rounds_.back().asked_at + kAskEvery;
+  const bool is_due = rounds_.empty() || now >= rounds_.back().asked_at + kAskEvery ||
+                      (must_inspect() && !rounds_.back().inspects);
   if (has_reason_to_ask() && (is_due || arbiter_is_back)) ask_everybody();
   const bool was_out_of_touch = now > in_touch_at_ + kArbiterMayForgetWithin;
   const bool holds = (was_out_of_touch || doubted_since_) && !has_found_nobody();
@@ -96,7 +100,21 @@ bool Canvass::has_reason_to_ask() const {
 }
 
 bool Canvass::has_found_nobody() const {
-  return has_asked_everybody() && members_vouch() && hears_most_members();
+  return has_asked_everybody() && members_vouch() && hears_most_members() &&
+         (!must_inspect() || has_inspected());
+}
+
+bool Canvass::must_inspect() const {
+  return session_->partner() != nullptr && session_->trust() == ArbiterSession::Trust::kSound &&
+         term_differed_at_ > in_touch_at_;
+}
+
+bool Canvass::has_inspected() const {
+  return std::ranges::any_of(rounds_, [&](const Round& round) {
+    if (!round.inspects || round.asked_at <= in_touch_at_) return false;
+    return round.awaited_inspections.empty() || 2 * round.never_restarted.size() >= members_ ||
+           clocks_.now > round.asked_at + kSilentAfter;
+  });
 }
 
 // A joiner has only a copy of this replica's own state, and so knows of no other.
@@ -114,6 +132,10 @@ bool Canvass::has_partner() const {
 // The session has yet to see this answer.
 void Canvass::note_term_of_write(const std::string& term) {
   const bool is_new = std::exchange(term_of_writes_, term).value_or(term) != term;
+  // Or a restart that is long past would be taken for one in the next gap.
+  for (Inspection& each : inspections_) {
+    if (is_new) each.due_at = clocks_.now;
+  }
   if (!is_new || !has_partner() || has_found_nobody()) return;
   doubted_since_ = clocks_.now;
   session_->doubt_answers(true);
@@ -124,8 +146,10 @@ void Canvass::inspect_members() {
   inspections_.resize(addresses_);
   const auto due = std::ranges::min_element(inspections_, {}, &Inspection::due_at);
   const Record& record = session_->record();
-  const bool is_alone = !record.backup && record.primary.name == settings_.name;
-  if (is_alone || clocks_.now < std::max(due->due_at, may_inspect_at_)) return;
+  const bool is_alone =
+      !record.backup && record.primary.name == settings_.name && record.disks.size() < 2;
+  // It may have a partner, and be cut off, before there is time to ask.
+  if ((is_alone && due->id != 0) || clocks_.now < std::max(due->due_at, may_inspect_at_)) return;
   ask_member(ArbiterRequest::Kind::kInspect, due - inspections_.begin());
   *due = {last_request_id_, clocks_.now, clocks_.now + kInspectEvery, due->retry_after};
   may_inspect_at_ = clocks_.now + kInspectionTakes;
@@ -140,10 +164,12 @@ void Canvass::ask_everybody() {
   // No record names it yet, if the outcome of its enrolment is unknown.
   if (const Member* partner = session_->partner()) remember(*partner);
   Round round{.asked_at = clocks_.now, .first_id = last_request_id_ + 1};
-  const bool needs_lives = session_->is_held_back() && !members_vouch();
+  round.inspects = (session_->is_held_back() && !members_vouch()) || must_inspect();
   for (size_t member = 0; member < addresses_; ++member) {
     ask_member(ArbiterRequest::Kind::kRecall, member);
-    if (needs_lives) ask_member(ArbiterRequest::Kind::kInspect, member);
+    if (!round.inspects) continue;
+    ask_member(ArbiterRequest::Kind::kInspect, member);
+    round.awaited_inspections.insert(last_request_id_);
   }
   for (const std::string& address : acquaintances_)
     environment_.ask_machine(++last_request_id_, address);
@@ -166,6 +192,7 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   addresses_ = reply.members;
   members_ = reply.cluster_size == SIZE_MAX ? addresses_ : reply.cluster_size;
   const bool succeeded = reply.outcome != ArbiterReply::Outcome::kUnknown;
+  if (succeeded && term_ != reply.term) term_differed_at_ = clocks_.now;
   if (succeeded && (std::exchange(term_, reply.term) != reply.term || reply.term_may_recur))
     term_changed_at_ = clocks_.now;
   // One member's own term, as a recall gives it, may be anything.
@@ -173,6 +200,7 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   if (reply.id == notice_id_) {
     if (succeeded && !introducing_to_) next_notice_ = clocks_.now + kRenewNoticeEvery;
     if (succeeded) introduced_to_ = introducing_to_;
+    if (succeeded) introduced_version_ = introducing_version_;
     if (succeeded) renew_introduction_at_ = clocks_.now + kRenewIntroductionEvery;
     return true;
   }
@@ -189,11 +217,18 @@ bool Canvass::on_reply(const ArbiterReply& reply) {
   }
   Round* round = answer_in_round(reply.id);
   if (round == nullptr) return reply.life.has_value();
+  round->awaited_inspections.erase(reply.id);
   if (succeeded) heed(reply, *round);
   if (reply.life) {
     const auto since = lives_.note(reply.member_id, *reply.life, round->asked_at, clocks_.now);
     if (since.same_process <= in_touch_at_) round->never_restarted.insert(reply.member_id);
     if (since.kept_memory <= in_touch_at_) round->never_forgot.insert(reply.member_id);
+    if (since.was_restarted && since.same_process > in_touch_at_)
+      round->restarted.insert(reply.member_id);
+    if (2 * round->restarted.size() > members_ && most_seen_restarted_at_ <= in_touch_at_) {
+      most_seen_restarted_at_ = clocks_.now;
+      members_proven_at_ = Time::min();
+    }
   }
   if (reply.is_complaint) count_member_that_is_up(*round);
   if (succeeded && round->recalled.insert(reply.member_id).second) count_member_that_is_up(*round);
@@ -230,7 +265,7 @@ void Canvass::count_members_that_remember(const Round& round) {
                                  round.partners_machine == PartnersMachine::kHasNothingLater;
   if ((round.recalled.size() >= enough && hides_no_snapshot) ||
       recalled_of(round.never_forgot) > members_ / 2)
-    note_vouching(round);
+    members_proven_at_ = std::max(members_proven_at_, round.asked_at);
 }
 
 void Canvass::note_vouching(const Round& round) {
@@ -271,14 +306,18 @@ Canvass::PartnersMachine Canvass::judge_partners_machine(const Testimony& testim
   if (testimony.disk_is_ahead) return PartnersMachine::kCannotTell;
   const Record& record = session_->record();
   if (testimony.is_undecided && !record.disks.empty()) return PartnersMachine::kCannotTell;
-  if (record.disk_of(testimony.witness.name) == nullptr) return PartnersMachine::kHasNothingLater;
+  if (record.disk_of(testimony.witness.name) == nullptr)
+    return testimony.is_hearsay ? PartnersMachine::kCannotTell : PartnersMachine::kHasNothingLater;
   if (!testimony.stored) return PartnersMachine::kCannotTell;
   return *testimony.stored > session_->saved() ? PartnersMachine::kHasLaterDisk
                                                : PartnersMachine::kHasNothingLater;
 }
 
 bool Canvass::members_cannot_have_forgotten() const {
-  return clocks_.now < std::max(in_touch_at_, members_vouched_at_) + kMemberMayForgetWithin;
+  const Time sure_at = most_seen_restarted_at_ > in_touch_at_
+                           ? members_proven_at_
+                           : std::max({in_touch_at_, members_vouched_at_, members_proven_at_});
+  return clocks_.now < sure_at + kMemberMayForgetWithin;
 }
 
 // Only an operator could have gone on without a replica that has no partner. But a joiner may yet
@@ -340,11 +379,15 @@ void Canvass::post_notice(Testimony own) {
   post(own);
 }
 
+// A recovery tells its age by the version, which rises faster while only one disk counts.
 void Canvass::introduce(const Member& self) {
-  const bool is_known = stands_by_for_ == introduced_to_ && clocks_.now < renew_introduction_at_;
+  const bool is_known = stands_by_for_ == introduced_to_ && clocks_.now < renew_introduction_at_ &&
+                        version_read_ < introduced_version_ + 2 * (kRenewIntroductionEvery /
+                                                                   settings_.touch_interval);
   if (session_ || !stands_by_for_ || is_known || clocks_.now < next_introduction_) return;
   next_introduction_ = clocks_.now + kAskEvery;
   introducing_to_ = stands_by_for_;
+  introducing_version_ = version_read_;
   post({.witness = self,
         .service_address = settings_.service_address.value,
         .last_read = std::pair(stands_by_for_->first, version_read_)});

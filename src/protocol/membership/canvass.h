@@ -9,7 +9,8 @@
 //
 // A replica that stays in touch waits for none of this. That takes the arbiter to need a second to
 // come back from a loss, and a member a second and a half to vote again after one. But a new term
-// makes a gap of any length count, since the arbiter may have been restarted from a copy.
+// makes a gap of any length count, since the arbiter may have been restarted from a copy. So
+// the members are then inspected, and if most have been restarted, no gap is too short to matter.
 #pragma once
 
 #include <deque>
@@ -32,6 +33,7 @@ class Canvass {
   // no replica is seen to use this.
   void meet(const Record& record, bool is_in_use = true);
   const std::optional<Record>& latest_seen() const { return latest_seen_; }
+  bool is_hearsay() const { return is_hearsay_; }  // see Testimony
   const std::vector<std::string>& acquaintances() const { return acquaintances_; }
 
   // The other replica had not gone on alone by then.
@@ -83,6 +85,9 @@ class Canvass {
     std::set<std::string> recalled;
     std::set<std::string> never_restarted;
     std::set<std::string> never_forgot;
+    std::set<std::string> restarted;  // and first seen to be so in this gap
+    bool inspects = false;
+    std::set<uint64_t> awaited_inspections;  // their IDs
     PartnersMachine partners_machine = PartnersMachine::kCannotTell;
     std::map<std::string, uint64_t> spares;  // the IDs of questions that notices have led to
   };
@@ -115,6 +120,8 @@ class Canvass {
   bool members_vouch() const;
   bool hears_most_members() const;
   bool has_asked_everybody() const;
+  bool must_inspect() const;
+  bool has_inspected() const;
 
   Environment& environment_;
   const Settings& settings_;
@@ -123,6 +130,8 @@ class Canvass {
   std::optional<ArbiterSession>& session_;
   std::vector<std::string> acquaintances_;  // the latest last
   std::optional<Record> latest_seen_;
+  bool is_hearsay_;
+  bool has_seen_record_in_use_ = false;  // this process has, so it has forgotten nothing since
   std::optional<Record> yielded_under_;
   size_t addresses_ = 1;  // at which members can be asked
   size_t members_ = 1;    // by the arbiter's own list
@@ -133,6 +142,9 @@ class Canvass {
   Time in_touch_at_ = Time::min();
   Time announced_at_ = Time::min();
   Time members_vouched_at_ = Time::min();
+  Time members_proven_at_ = Time::min();  // by more than the gap's being short
+  Time most_seen_restarted_at_ = Time::min();
+  Time term_differed_at_ = Time::min();
   std::string term_;
   Time term_changed_at_ = Time::min();
   std::optional<std::string> term_of_writes_;
@@ -151,6 +163,8 @@ class Canvass {
   Time next_introduction_{};
   Time renew_introduction_at_{};
   int64_t version_read_ = 0;  // of the record, in the last reply
+  int64_t introducing_version_ = 0;
+  int64_t introduced_version_ = 0;
 };
 
 }  // namespace abreast::replica

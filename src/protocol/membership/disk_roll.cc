@@ -20,7 +20,7 @@ void DiskRoll::on_partner(const Member& partner, Time now) {
   // If nothing is stored, it is sent no clearance, and says nothing of its disk.
   partners_.saved = {.state = holds_output() ? DiskHealth::kCatchingUp : DiskHealth::kNone};
   partners_.taken_at = now;
-  partner_was_dismissed_ = false;
+  if (dismissed_ == partner.name) dismissed_.clear();
 }
 
 void DiskRoll::on_partner_gone() {
@@ -37,7 +37,8 @@ std::optional<DiskHealth> DiskRoll::Seat::absence() const {
   return is_sound() ? DiskHealth::kCatchingUp : saved.state;
 }
 
-void DiskRoll::update(const Record& record, bool is_settled, uint64_t last_cut) {
+void DiskRoll::update(const Record& record, bool is_settled, uint64_t last_cut, uint64_t noted) {
+  if (record.disk_of(dismissed_) == nullptr) dismissed_.clear();
   for (Seat* seat : {&own_, &partners_})
     seat->is_listed = record.disk_of(seat->member.name) != nullptr;
   for (auto [seat, other] : {std::pair(&own_, &partners_), std::pair(&partners_, &own_)}) {
@@ -51,7 +52,8 @@ void DiskRoll::update(const Record& record, bool is_settled, uint64_t last_cut) 
   are_all_present_ = present == record.disks.size() && is_settled;
   const bool stores_nothing =
       record.disks.empty() && own_.saved.state == DiskHealth::kNone && !partners_.is_awaited;
-  const uint64_t own_batch = own_.is_awaited ? own_.saved.position.batch : last_cut;
+  const uint64_t own_batch = std::min(own_.is_awaited ? own_.saved.position.batch : last_cut,
+                                      record.disks.size() == 1 ? noted : UINT64_MAX);
   const uint64_t allowed = stores_nothing                                  ? UINT64_MAX
                            : present == 0 || present < record.disks.size() ? 0
                                                                            : own_batch;
@@ -78,6 +80,21 @@ bool DiskRoll::lacks_storage() const {
          (own_.saved.state == DiskHealth::kNone || partners_.saved.state == DiskHealth::kNone);
 }
 
+bool DiskRoll::neither_stores() const {
+  return own_.saved.state == DiskHealth::kNone && partners_.saved.state == DiskHealth::kNone;
+}
+
+bool DiskRoll::has_lost_a_disk(const Record& record) const {
+  return std::ranges::any_of(record.disks, [&](const Disk& disk) {
+    return disk.machine != own_.member.name && disk.machine != partner() &&
+           disk.machine != dismissed_;
+  });
+}
+
+bool DiskRoll::needs_another_machine(const Record& record) const {
+  return neither_stores() && has_lost_a_disk(record);
+}
+
 // To strike a disk helps only if the other does better.
 bool DiskRoll::stays(const Seat& seat, const Seat& other, Time now) {
   if (!seat.is_listed) return seat.is_ready();
@@ -98,9 +115,8 @@ std::vector<Disk> DiskRoll::wanted(const Record& record, Time now) const {
   }
   std::ranges::sort(disks, {}, &Disk::machine);
   // The last disk goes only if an operator has turned storage off, and never by a failure.
-  const bool is_turned_off = own_.saved.state == DiskHealth::kNone &&
-                             partners_.saved.state == DiskHealth::kNone &&
-                             (!partners_.member.name.empty() || partner_was_dismissed_);
+  const bool is_turned_off =
+      neither_stores() && !has_lost_a_disk(record) && (!partner().empty() || !dismissed_.empty());
   const bool awaits_joiner = partners_.is_sound() && !stays(partners_, own_, now) &&
                              now < partners_.taken_at + kJoinersDiskComesWithin;
   return (disks.empty() && !is_turned_off) || awaits_joiner ? record.disks : disks;

@@ -4,6 +4,9 @@
 // Invariant: each disk that the record lists, or that a swap on its way may list, has synced a
 // checkpoint with all that has been cleared to leave, or one that its input log leads on from. So
 // output waits for a disk from before it enters the list until after it has been struck.
+//
+// No other disk can show that a sole one has lost its last writes. So while only one counts, output
+// also waits until the arbiter has noted how far that has come.
 #pragma once
 
 #include <array>
@@ -56,11 +59,16 @@ class DiskRoll {
   void on_partner(const Member& partner, Time now);
   void on_partners(const Saved& saved) { partners_.saved = saved; }
   // An operator is taking the partner's machine out of service.
-  void on_partner_leaving() { partner_was_dismissed_ |= partners_.is_listed; }
+  void on_partner_leaving() {
+    if (partners_.is_listed) dismissed_ = partners_.member.name;
+  }
   void on_partner_gone();
+  const std::string& partner() const { return partners_.member.name; }  // or nothing
+  const store::Position& partners_position() const { return partners_.saved.position; }
 
-  // `is_settled` unless a swap's outcome is unknown. `last_cut` is a batch.
-  void update(const Record& record, bool is_settled, uint64_t last_cut);
+  // `is_settled` unless a swap's outcome is unknown. `last_cut` is a batch, and `noted` is
+  // ArbiterSession::noted_batch().
+  void update(const Record& record, bool is_settled, uint64_t last_cut, uint64_t noted);
   // Only then may output leave by the input log.
   bool both_count() const { return own_.counts() && partners_.counts() && are_all_present_; }
   // After update(): this disk could replay as far as that. cleared_batch() takes no account of it.
@@ -83,6 +91,8 @@ class DiskRoll {
   std::optional<DiskHealth> partners_absence() const { return partners_.absence(); }
   // One of the two has no storage, so it would answer nobody after the other's loss.
   bool lacks_storage() const;
+  // Neither of the two has storage, and the last disk went by a failure. Nothing leaves.
+  bool needs_another_machine(const Record& record) const;
 
  private:
   struct Seat {
@@ -101,13 +111,15 @@ class DiskRoll {
     uint64_t cleared_without = 0;  // the last batch that was
   };
 
+  bool neither_stores() const;
+  bool has_lost_a_disk(const Record& record) const;
   static bool stays(const Seat& seat, const Seat& other, Time now);
 
   Seat own_;
   Seat partners_;
   Clearance clearance_;
   bool are_all_present_ = false;
-  bool partner_was_dismissed_ = false;  // until the next comes
+  std::string dismissed_;  // a machine, until it is back or its disk has been struck
 };
 
 }  // namespace abreast::replica

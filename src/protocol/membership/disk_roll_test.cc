@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_bug.h"
-
 namespace abreast::replica {
 namespace {
 
@@ -20,7 +18,7 @@ class DiskRollTest : public testing::Test {
     roll_.on_partner({"b"}, now_);
     now_ += 1s;
   }
-  void update(bool is_settled = true) { roll_.update(record_, is_settled, kLastCut); }
+  void update(bool is_settled = true) { roll_.update(record_, is_settled, kLastCut, noted_); }
   void set(uint64_t own_batch, DiskHealth own, uint64_t partners_batch = 0,
            DiskHealth partners = kNone) {
     roll_.on_own({{0, 1, own_batch}, own});
@@ -34,6 +32,7 @@ class DiskRollTest : public testing::Test {
   }
 
   static constexpr uint64_t kLastCut = 100;
+  uint64_t noted_ = kLastCut;
   Time now_{1h};
   Record record_;
   DiskRoll roll_{{"a"}, 5, now_};
@@ -53,6 +52,19 @@ TEST_F(DiskRollTest, NothingLeavesBeforeADiskIsListed) {
   list("a");
   update();
   EXPECT_EQ(roll_.cleared_batch(), 10);
+}
+
+TEST_F(DiskRollTest, OutputWaitsForTheArbitersNoteOnlyWhileOneDiskCounts) {
+  noted_ = 7;
+  list("ab");
+  pair();
+  set(10, kSlow, 10, kSlow);
+  EXPECT_EQ(roll_.cleared_batch(), 10);
+  for (const char* sole : {"a", "b"}) {
+    list(sole);
+    update();
+    EXPECT_EQ(roll_.cleared_batch(), 7);
+  }
 }
 
 TEST_F(DiskRollTest, OutputWaitsForTheSlowerOfTwoUntilTheRecordHasStruckIt) {
@@ -139,7 +151,20 @@ TEST_F(DiskRollTest, ButNotWhenASpareWithoutStorageReplacesTheMachineThatHadIt) 
   list("c");
   pair();
   set(0, kNone, 0, kNone);
-  support::known_bug(811, [&] { EXPECT_EQ(wanted(), "c"); });
+  EXPECT_EQ(wanted(), "c");
+  EXPECT_EQ(roll_.cleared_batch(), 0);
+  EXPECT_TRUE(roll_.needs_another_machine(record_));
+}
+
+TEST_F(DiskRollTest, UnlessAnOperatorHadTakenThatMachineOut) {
+  list("c");
+  roll_.on_partner({"c"}, now_);
+  set(0, kNone, 20, kPrompt);
+  roll_.on_partner_leaving();
+  roll_.on_partner_gone();
+  pair();
+  set(0, kNone, 0, kNone);
+  EXPECT_EQ(wanted(), "");
 }
 
 }  // namespace

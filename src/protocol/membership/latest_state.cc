@@ -25,7 +25,9 @@ void LatestState::hear(const Testimony& testimony) {
 
 void LatestState::read_notice(std::string_view text) {
   const std::optional<SavedNotice> saved = decode_saved_notice(text);
-  if (saved && saved->machine == machine_ && saved->lineage == record_.lineage) told_ = *saved;
+  if (saved && saved->machine == machine_ && saved->lineage == record_.lineage &&
+      end_of(saved->position, saved->logged_batch) >= end_of(told_.position, told_.logged_batch))
+    told_ = *saved;
   if (const std::optional<Testimony> notice = decode_testimony(text)) hear_of(notice->record);
 }
 

@@ -37,13 +37,16 @@ class LatestState {
   // Why that state may not be the latest even if the arbiter is not behind. It is a sentence
   // without its subject, which is the disk.
   std::optional<std::string> flaw_of(const StoredState& state) const;
+  bool arbiter_has_heard_of(const StoredState& state) const {
+    return told_.position >= state.checkpoint;
+  }
 
  private:
   Record record_;
   std::string machine_;
   bool knows_later_record_ = false;
   bool a_disk_is_ahead_ = false;
-  SavedNotice told_;  // what the disk had synced, by its machine's own word
+  SavedNotice told_;  // what the disk had synced, by its machine's word or its primary's
 };
 
 // The checkpoint was taken under a record that came after this one.

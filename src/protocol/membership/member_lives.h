@@ -20,13 +20,15 @@ class MemberLives {
   struct Since {
     Time same_process = Time::max();
     Time kept_memory = Time::max();  // and no long silence can have hidden a reversion
+    bool was_restarted = false;      // since it was first inspected
   };
 
   Since note(const std::string& member, const MemberLife& life, Time asked_at, Time now) {
     Known& known = known_.try_emplace(member, Known{life, {now, now}, now}).first->second;
     // It may have been counted before the last answer was.
     if (asked_at < known.seen_at) return {};
-    if (life.start != known.life.start || life.asked < known.life.asked) known.since = {now, now};
+    if (life.start != known.life.start || life.asked < known.life.asked)
+      known.since = {now, now, true};
     if (known.seen_at + kLongestSilence < now) known.since.kept_memory = now;
     known.life = life;
     known.seen_at = now;

@@ -23,6 +23,7 @@ enum class Obstacle : uint8_t {
   kBackupFailsServer,
   kTwinHasDrifted,
   kReplicaWithoutStorage,
+  kCertificateExpired,
 };
 
 // The backup then sends what it releases by way of the primary, without being told to.
@@ -35,7 +36,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 16> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 17> kObstacleWords = {{
     {"none", ""},
     {"backup_untested",
      "The backup has yet to show that it can reach the clients, and be dialled."},
@@ -77,6 +78,9 @@ inline constexpr std::array<ObstacleWords, 16> kObstacleWords = {{
     {"replica_without_storage",
      "One replica has no storage, so after the other's loss no answer could leave until that was "
      "back. Give both machines the same storage.mode."},
+    {"certificate_expired",
+     "A replica's certificate for the link has expired, so no machine could join that replica "
+     "after a failure. Renew it."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {

@@ -76,6 +76,9 @@ struct Record {
     return primary == member || backup == member || stands_by(member);
   }
   const Disk* disk_of(const std::string& machine) const;  // or null
+  bool counts_only(const std::string& machine) const {
+    return disks.size() == 1 && disks.front().machine == machine;
+  }
   // The machines that could write the next record, from memory or from a disk: addresses by names.
   std::map<std::string, std::string> claimants() const;
   // Counts `other` among the predecessors, and the predecessors of that. Where there are too many,
@@ -101,5 +104,8 @@ struct RestartOrder {
 // Equal records have equal text, which is what the arbiter compares.
 std::string encode_record(const Record& record);
 std::optional<Record> decode_record(std::string_view text);
+// For a machine's own disk: see Testimony::is_hearsay. decode_record() reads these too.
+std::string encode_kept_record(const Record& record, bool is_hearsay);
+bool is_first_hand(std::string_view kept);
 
 }  // namespace abreast::replica

@@ -1,5 +1,7 @@
 #include "protocol/membership/testimony.h"
 
+#include <fmt/core.h>
+
 #include "base/json_text.h"
 #include "protocol/membership/record_json.h"
 
@@ -17,6 +19,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   if (json.contains("stored")) testimony.stored = json.at("stored").get<store::Position>();
   if (json.contains("versions")) testimony.versions = json.at("versions").get<Versions>();
   testimony.is_undecided = json.value("undecided", false);
+  testimony.is_hearsay = json.value("hearsay", false);
   testimony.makes_way = json.value("makes_way", false);
   if (json.contains("cannot_revive"))
     testimony.cannot_revive = json.at("cannot_revive").get<uint64_t>();
@@ -27,6 +30,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   json.at("awaited_restoration").get_to(testimony.awaited_restoration);
   json.at("acquaintances").get_to(testimony.acquaintances);
   testimony.restarted_in = json.value("restarted_in", uint64_t{0});
+  testimony.is_deaf = json.value("deaf", false);
   testimony.answers = json.value("answers", false);
   testimony.is_protected = json.value("protected", false);
   testimony.would_claim = json.value("would_claim", false);
@@ -47,8 +51,10 @@ std::string encode_testimony(const Testimony& testimony) {
   if (testimony.has_lost_record) json["record_lost"] = true;
   if (testimony.stored) json["stored"] = *testimony.stored;
   if (testimony.restarted_in != 0) json["restarted_in"] = testimony.restarted_in;
+  if (testimony.is_deaf) json["deaf"] = true;
   if (testimony.answers) json["answers"] = true;
   if (testimony.is_undecided) json["undecided"] = true;
+  if (testimony.is_hearsay) json["hearsay"] = true;
   if (testimony.makes_way) json["makes_way"] = true;
   if (testimony.cannot_revive) json["cannot_revive"] = *testimony.cannot_revive;
   if (testimony.checkpoint) json["checkpoint"] = *testimony.checkpoint;
@@ -71,9 +77,16 @@ void from_json(const nlohmann::json& json, SavedNotice& notice) {
   notice.logged_batch = json.value("logged", uint64_t{0});
 }
 
-std::string encode_saved_notice(const SavedNotice& notice) {
-  nlohmann::json json = {
-      {"machine", notice.machine}, {"lineage", notice.lineage}, {"position", notice.position}};
+std::string saved_notices_ceiling(uint64_t incarnation) {
+  return json_text(nlohmann::json{{"at", fmt::format("{:016x}~", incarnation)}});
+}
+
+// The keys are written in alphabetical order.
+std::string encode_saved_notice(const SavedNotice& notice, uint64_t incarnation, uint64_t number) {
+  nlohmann::json json = {{"at", fmt::format("{:016x} {:016x}", incarnation, number)},
+                         {"machine", notice.machine},
+                         {"lineage", notice.lineage},
+                         {"position", notice.position}};
   if (notice.logged_batch != 0) json["logged"] = notice.logged_batch;
   return json_text(json);
 }

@@ -18,6 +18,8 @@ struct Testimony {
   bool answers = false;                    // likewise: its server listens, and output can leave
   bool has_lost_record = false;            // so an operator may revive it at any moment
   std::optional<Record> latest_seen;       // by a machine that has no state
+  // It has only read that since the service went down, so it may have forgotten a later one.
+  bool is_hearsay = false;
   std::optional<Record> found;  // in a notice: what the arbiter held in place of `record`
   bool would_claim = false;     // it stands by, and a spare may summon it
   bool has_joiner = false;      // it has a standby, and is bringing a new backup up to date
@@ -34,6 +36,7 @@ struct Testimony {
   std::optional<std::pair<uint64_t, int64_t>> last_read;
   bool disk_is_ahead = false;  // it has a checkpoint of an epoch that the arbiter has forgotten
   std::optional<Versions> versions;
+  bool is_deaf = false;       // it is a primary whose server has no listener just now
   uint64_t restarted_in = 0;  // the epoch in which its server was started anew, once that is saved
 };
 
@@ -41,7 +44,7 @@ std::string encode_testimony(const Testimony& testimony);
 std::optional<Testimony> decode_testimony(std::string_view text);
 
 // Each of a replica's writes leaves one beside the record, so that a disk which has been put back
-// to an older copy shows.
+// to an older copy shows. It is of the writer's disk, or of its backup's if only that counts.
 struct SavedNotice {
   std::string machine;
   uint64_t lineage = 0;
@@ -49,7 +52,10 @@ struct SavedNotice {
   uint64_t logged_batch = 0;  // likewise the last of its input log, if that led on from there
 };
 
-std::string encode_saved_notice(const SavedNotice& notice);
+// The texts of one incarnation's notices sort by their numbers, and below its ceiling.
+std::string encode_saved_notice(const SavedNotice& notice, uint64_t incarnation = 0,
+                                uint64_t number = 0);
+std::string saved_notices_ceiling(uint64_t incarnation);
 std::optional<SavedNotice> decode_saved_notice(std::string_view text);
 
 }  // namespace abreast::replica

@@ -1,26 +1,45 @@
 #include "protocol/replica/answer_guard.h"
 
 #include "protocol/flow/tuning.h"
+#include "protocol/health/triage.h"
 
 namespace abreast::replica {
 
-// All output waits meanwhile. With the deadline it stays under the second for which that may last.
+// All output waits meanwhile.
 constexpr Duration kAnswerMayLagBy = 300ms;
 constexpr Duration kRacesAreRememberedFor = 5min;
 // Only a request shows that a lost file is back, and only another that the primary has lost it too.
 constexpr Duration kSetbackCountsFor = 5s;
 constexpr Duration kLostFileCountsFor = 60s;
 
+bool AnswerGuard::was_shown_here(const Tally& tally) const {
+  return clocks_.awake < tally.shown_here_at + kRacesAreRememberedFor;
+}
+
+bool AnswerGuard::is_servers_habit(Tally& tally) {
+  if (clocks_.awake > tally.recurred_at + kRacesAreRememberedFor) tally.takeovers = 0;
+  if (tally.takeovers < tuning::kMostFutileTakeovers || !was_shown_here(tally)) return false;
+  tally.recurred_at = clocks_.awake;
+  return true;
+}
+
 AnswerGuard::Sign AnswerGuard::sign_against_primary(const Signs& signs) {
-  const Time now = clocks_.awake;
-  const auto& [primarys, twins, twin_runs, is_at_work, differences] = signs;
+  const auto& [batch, primarys, twins, twin_runs, files_differ, drops_client, has_runaway,
+               is_at_work, differences] = signs;
+  judged_batch_ = batch;
   primary_is_at_work_ = is_at_work;
-  if (differences.backup_owes_answers) backup_owed_at_ = now;
-  if (primarys > twins)
-    return primarys == wire::Consumed::kGivenUp ? Sign::kGivenUp : Sign::kSetback;
-  const bool twins_race = differences.has_others && now < backup_owed_at_ + kRacesAreRememberedFor;
-  const bool may_have_hung = differences.primary_owes_answers && !twins_race && twins == primarys;
-  return may_have_hung ? Sign::kMissingAnswer : Sign::kNone;
+  if (differences.backup_owes_answers) missing_answers_.shown_here_at = clocks_.awake;
+  if (primarys > twins && primarys == wire::Consumed::kGivenUp) return Sign::kGivenUp;
+  if (primarys > twins && (twin_runs || !is_servers_habit(setbacks_))) return Sign::kSetback;
+  if (twins > primarys) return Sign::kNone;
+  if (files_differ && !drops_client) files_differed_harmlessly_at_ = clocks_.awake;
+  if (files_differ && clocks_.awake >= files_differed_harmlessly_at_ + kRacesAreRememberedFor)
+    return Sign::kSetback;
+  if (has_runaway) return Sign::kRunaway;
+  const bool twins_race = differences.has_others && was_shown_here(missing_answers_);
+  return differences.primary_owes_answers && !twins_race && !is_servers_habit(missing_answers_)
+             ? Sign::kMissingAnswer
+             : Sign::kNone;
 }
 
 bool AnswerGuard::holds_checkpoint(const Signs& signs) {
@@ -31,15 +50,8 @@ bool AnswerGuard::holds_checkpoint(const Signs& signs) {
     twin_fared_worse_at_ = Time::min();
   }
   sign_ = sign_against_primary(signs);
-  auto& [recurred_at, takeovers] = tally();
-  if (now > recurred_at + kRacesAreRememberedFor) takeovers = 0;
-  const bool is_futile = sign_ != Sign::kNone && takeovers >= tuning::kMostFutileTakeovers;
-  if (is_futile) recurred_at = now;
-  const Time since = holding_since_.value_or(now);
-  const bool is_overdue = now >= since + kAnswerMayLagBy + tuning::kTakeoverComesWithin;
-  const bool is_sure = sign_ == Sign::kGivenUp || (sign_ == Sign::kSetback && signs.twin_runs);
-  const bool holds = is_sure || (sign_ != Sign::kNone && !is_futile && !is_overdue);
-  holding_since_ = holds ? std::optional(since) : std::nullopt;
+  const bool holds = sign_ != Sign::kNone;
+  holding_since_ = holds ? std::optional(holding_since_.value_or(now)) : std::nullopt;
   return holds;
 }
 
@@ -50,7 +62,9 @@ std::optional<std::string> AnswerGuard::verdict() const {
   if (sign_ == Sign::kSetback)
     return "the primary's machine failed its server over a file, and its twin's did not";
   if (primary_is_at_work_ || clocks_.awake < *holding_since_ + kAnswerMayLagBy) return std::nullopt;
-  return "the primary's guest left a client waiting that its twin had answered";
+  return sign_ == Sign::kRunaway
+             ? describe(Health::kGuestStuck)
+             : "the primary's guest left a client waiting that its twin had answered";
 }
 
 bool AnswerGuard::twin_is_unfit(const wire::Consumed& twins_latest) const {
@@ -59,9 +73,10 @@ bool AnswerGuard::twin_is_unfit(const wire::Consumed& twins_latest) const {
 }
 
 void AnswerGuard::on_takeover() {
-  if (!verdict()) return;
-  ++tally().takeovers;
-  tally().recurred_at = clocks_.awake;
+  if (!verdict() || sign_ == Sign::kRunaway) return;
+  Tally& tally = sign_ == Sign::kMissingAnswer ? missing_answers_ : setbacks_;
+  ++tally.takeovers;
+  tally.recurred_at = clocks_.awake;
 }
 
 }  // namespace abreast::replica

@@ -1,10 +1,12 @@
 // Judges at each cut which guest has fared worse. A primary that has is not copied over its twin,
 // which takes over instead. A twin that has is mended by the checkpoint, but is no protection.
 //
-// There are two signs. One is setbacks (wire::Consumed::setbacks): a guest has had more than its
+// There are three signs. One is setbacks (wire::Consumed::setbacks): a guest has had more than its
 // twin, so its machine has failed it, or it is on its way out.
 //
-// The other is a client that only the primary has left waiting. A thread that waits for ever looks
+// Another is a thread that RunawayGuard has let through the cut with no excuse, until it is done.
+//
+// The third is a client that only the primary has left waiting. A thread that waits for ever looks
 // idle, whatever it waits for, so RunawayGuard can't count it. But its twin has answered where it
 // has not. So the checkpoint is held back until the primary, which runs on meanwhile, has written
 // something there too. Its input is soon pushed back, so it gets to the end of any backlog.
@@ -13,7 +15,11 @@
 // another client. So that sign is only for a server that has wire::Consumed::has_inner_waits, and
 // not if the backup has left a client waiting too, or has lately done so and the twins differ in
 // more now. A setback is as doubtful if the twin doesn't run, since both machines may have lost the
-// file. The guard stands aside once taking over has not made an end of a doubtful sign.
+// file.
+//
+// Doubt never overwrites (rule 26). A hold has no deadline: it ends when the sign does, or by a
+// takeover. A doubtful sign is passed over only if this machine's own guest has lately shown it
+// too, and taking over has twice failed to end it.
 #pragma once
 
 #include <optional>
@@ -28,9 +34,14 @@ class AnswerGuard {
  public:
   // Of both guests, at one cut.
   struct Signs {
+    uint64_t batch = 0;
     uint8_t primarys_setbacks = 0;
     uint8_t twins_setbacks = 0;
     bool twin_runs = true;
+    // Together these are a setback, unless the first has lately come alone, as it does by design.
+    bool files_differ = false;  // though both asked for the same paths
+    bool primary_drops_client = false;
+    bool primary_has_runaway = false;
     bool primary_is_at_work = false;  // so the answer may only be further back in its backlog
     lockstep::Comparator::Differences differences;  // none unless the server may hang
   };
@@ -38,9 +49,10 @@ class AnswerGuard {
   // `clocks` must outlive it.
   explicit AnswerGuard(const Clocks& clocks) : clocks_(clocks) {}
 
-  // Ask in each round in which a checkpoint could be installed. A doubtful sign may be no fault,
-  // so that wait has a deadline, for a backup that can't take over. Any other has none.
+  // Ask in each round in which a checkpoint could be installed.
   bool holds_checkpoint(const Signs& signs);
+  // It has judged that cut, and found nothing against the primary.
+  bool has_cleared(uint64_t batch) const { return judged_batch_ == batch && sign_ == Sign::kNone; }
   bool suspects_primary() const { return holding_since_.has_value(); }
   // The reason to take over, if there is one by now.
   std::optional<std::string> verdict() const;
@@ -48,25 +60,31 @@ class AnswerGuard {
   bool twin_is_unfit(const wire::Consumed& twins_latest) const;
 
   void on_takeover();
+  // This machine's guest has had one as the primary.
+  void on_own_setback() { setbacks_.shown_here_at = clocks_.awake; }
   void on_primary_gone() { holding_since_.reset(); }
 
  private:
-  enum class Sign { kNone, kMissingAnswer, kSetback, kGivenUp };
+  enum class Sign { kNone, kMissingAnswer, kRunaway, kSetback, kGivenUp };
 
   // Each sign has its own, so a server that races is still guarded against a failing machine.
   struct Tally {
+    Time shown_here_at = Time::min();
     Time recurred_at{};
     int takeovers = 0;
   };
 
   Sign sign_against_primary(const Signs& signs);
-  Tally& tally() { return sign_ == Sign::kMissingAnswer ? missing_answers_ : setbacks_; }
+  bool was_shown_here(const Tally& tally) const;
+  // Call when the sign shows.
+  bool is_servers_habit(Tally& tally);
 
   const Clocks& clocks_;
   Sign sign_ = Sign::kNone;            // for which the checkpoint is held
   std::optional<Time> holding_since_;  // by the awake clock, as are all times here
+  uint64_t judged_batch_ = 0;
   bool primary_is_at_work_ = false;
-  Time backup_owed_at_ = Time::min();
+  Time files_differed_harmlessly_at_ = Time::min();
   Time twin_fared_worse_at_ = Time::min();
   Tally missing_answers_;
   Tally setbacks_;

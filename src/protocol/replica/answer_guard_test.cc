@@ -2,7 +2,6 @@
 #include "protocol/replica/answer_guard.h"
 
 #include "protocol/replica/runaway_guard.h"
-#include "support/known_bug.h"
 #include "support/pair_fixture.h"
 
 namespace abreast::replica {
@@ -94,10 +93,38 @@ TEST_F(MissingAnswer, NorBesideOtherDifferencesIfTheBackupHasLatelyMissedOne) {
   EXPECT_TRUE(receives_within("BA", 400ms)) << "by itself it still is one";
 }
 
-TEST_F(MissingAnswer, HoldsNothingUpForASecondIfTheBackupCannotTakeOver) {
+TEST_F(MissingAnswer, IsNotCopiedHoweverSlowTheArbiterIs) {
   a().arbiter_cut = b().arbiter_cut = true;
   send("A");
-  EXPECT_TRUE(is_copied_within(1s));
+  EXPECT_FALSE(is_copied_within(3s));
+  a().arbiter_cut = b().arbiter_cut = false;
+  EXPECT_TRUE(receives_within("A", 1s));
+}
+
+TEST_F(MissingAnswer, ThatComesInTheEndNeedsNoArbiter) {
+  a().arbiter_cut = b().arbiter_cut = true;
+  send("A");
+  pair.run(3s);
+  send("x");
+  EXPECT_TRUE(receives_within("x", 50ms));
+}
+
+TEST_F(MissingAnswer, KeepsThePrimaryFromDroppingABackupThatCannotTakeOver) {
+  b().arbiter_cut = true;
+  send("A");
+  pair.run(5s);
+  b().arbiter_cut = false;
+  EXPECT_TRUE(receives_within("A", 1s));
+}
+
+TEST_F(MissingAnswer, IsNotCopiedHoweverOftenItHappens) {
+  std::string names;
+  for (int round = 0; round < 8; ++round) {
+    wait_within_both();
+    send(primary());
+    ASSERT_TRUE(receives_within(names += primary(), 2s));
+    ASSERT_TRUE(pair.run_until_protected());
+  }
 }
 
 TEST_F(MissingAnswer, KeepsThePrimaryFromDroppingABackupThatIsSlowToTakeOver) {
@@ -113,6 +140,8 @@ TEST_F(MissingAnswer, ThatIsTheServersHabitSoonCostsNoMoreFailovers) {
   for (int round = 0; round < 8; ++round) {
     const std::string before = primary();
     wait_within_both();
+    send(before == "A" ? "B" : "A");  // a race goes either way
+    pair.run(100ms);
     send(before);
     pair.run(1s);
     ASSERT_TRUE(pair.run_until_protected());
@@ -137,10 +166,10 @@ struct GuestAtWork : support::PairFixture {
                            .differences = {.primary_owes_answers = true}};
 };
 
-TEST_F(GuestAtWork, MayOweAnAnswerUntilItIsCopied) {
+TEST_F(GuestAtWork, MayOweAnAnswerButIsNotCopied) {
   ASSERT_TRUE(holds_after(1h) && holds_after(700ms));
   EXPECT_FALSE(answers.verdict());
-  EXPECT_FALSE(holds_after(100ms) || answers.verdict());
+  EXPECT_TRUE(holds_after(1s) && !answers.verdict());
 }
 
 TEST_F(GuestAtWork, ButNotOnceItsBacklogHasRunOut) {
@@ -163,6 +192,22 @@ TEST_F(GuestAtWork, IsNotStuckAtACutAndStaysHeldThere) {
   guard.advance(0, 400ms);
   EXPECT_GT(guard.idle_for(), settings.guest_timeout);
   EXPECT_EQ(a().guest().cut_guard.runaway_threads, 0);
+}
+
+TEST_F(GuestAtWork, NorInPeriodicModeWhileItsThreadsAnswerHoweverFewClients) {
+  const Settings settings{.mode = Mode::kPeriodic};
+  const Record record = pair.arbiter.record();
+  RunawayGuard guard(a(), clocks, record, settings);
+  auto idle_after_answering_for = [&](Duration time) {
+    for (; time > 0s; time -= 100ms, clocks.awake += 100ms) guard.on_answer();
+    guard.advance(0, 1h);
+    return guard.idle_for();
+  };
+  clocks.awake += 1h;
+  guard.guard(99);
+  EXPECT_LT(idle_after_answering_for(3s), settings.guest_timeout);
+  EXPECT_EQ(a().guest().cut_guard.runaway_threads, 0);
+  EXPECT_GT(idle_after_answering_for(8s), settings.guest_timeout);
 }
 
 using Drift = support::PairFixture;
@@ -190,7 +235,87 @@ TEST_F(Drift, OfAJobsTimerCostsNoFailover) {
   pair.run(200ms);
   a().node().request_checkpoint(Overwrite::kIfTwinsDiffer);
   pair.run(800ms);
-  support::known_bug(794, [&] { EXPECT_EQ(pair.arbiter.record().epoch, 1U); });
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
+}
+
+// Both twins have done a job of 1 s, and now the primary alone computes.
+struct EarlyJob : support::PairFixture {
+  void SetUp() override {
+    PairFixture::SetUp();
+    for (const uint8_t threads : {1, 0}) {
+      a().guest().runaway_threads = b().guest().runaway_threads = threads;
+      pair.run(1s);
+    }
+    a().guest().runaway_threads = 1;
+  }
+  void save_for(Duration time) {
+    for (; time > 0ms; time -= 50ms, pair.run(50ms))
+      a().node().request_checkpoint(Overwrite::kIfTwinsDiffer);
+  }
+};
+
+TEST_F(EarlyJob, ThatNeverEndsIsAHang) {
+  save_for(1900ms);
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
+  save_for(700ms);
+  EXPECT_EQ(pair.arbiter.record().primary.name, "B");
+}
+
+TEST_F(EarlyJob, IsNotCopied) {
+  a().node().request_checkpoint(Overwrite::kAlways);
+  pair.run(600ms);
+  EXPECT_EQ(pair.arbiter.record().primary.name, "B");
+}
+
+TEST_F(EarlyJob, UntilItIsDone) {
+  const uint64_t before = a().status().checkpoints;
+  a().node().request_checkpoint(Overwrite::kAlways);
+  pair.run(250ms);
+  EXPECT_EQ(a().status().checkpoints, before);
+  a().guest().runaway_threads = 0;
+  pair.run(1s);
+  EXPECT_GT(a().status().checkpoints, before);
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
+}
+
+using Runaway = support::PairFixture;
+
+TEST_F(Runaway, IsNotCopiedHoweverSlowTheArbiterIs) {
+  a().arbiter_cut = b().arbiter_cut = true;
+  a().guest().runaway_threads = 1;
+  send("?");
+  EXPECT_FALSE(receives_within("A", 3s));
+  a().arbiter_cut = b().arbiter_cut = false;
+  EXPECT_TRUE(receives_within("B", 2s));
+}
+
+TEST_F(Runaway, NorOverATwinThatIsLateAtTheCut) {
+  a().guest().runaway_threads = 1;
+  pair.run(200ms);
+  b().guest_hung = true;
+  ASSERT_TRUE(a().node().request_checkpoint());
+  pair.run(230ms);
+  b().guest_hung = false;
+  send("?");
+  EXPECT_TRUE(receives_within("B", 2s));
+}
+
+TEST_F(Runaway, NorIfItsTwinHasJustFinishedThatJob) {
+  a().guest().runaway_threads = b().guest().runaway_threads = 1;
+  pair.run(1s);
+  b().guest().runaway_threads = 0;
+  pair.run(200ms);
+  ASSERT_TRUE(a().node().request_checkpoint(Overwrite::kAlways));
+  EXPECT_TRUE(pair.run_until([&] { return pair.arbiter.record().primary.name == "B"; }, 600ms));
+}
+
+TEST_F(Runaway, ThatIsDoneInTheEndNeedsNoArbiter) {
+  a().arbiter_cut = b().arbiter_cut = true;
+  a().guest().runaway_threads = 1;
+  send("?");
+  pair.run(3s);
+  a().guest().runaway_threads = 0;
+  EXPECT_TRUE(receives_within("A", 100ms));
 }
 
 class Setback : public support::PairFixture {
@@ -331,15 +456,51 @@ TEST_F(Setback, OfThePrimaryAloneIsNotCopiedHoweverOftenItHappens) {
   }
 }
 
+struct DroppedClient : Setback {
+  // Says who is the primary afterwards.
+  std::string drop_by(support::ScriptedEnvironment& machine) {
+    a().guest().aborts = b().guest().aborts = false;
+    machine.guest().aborts = true;
+    send("!");
+    pair.run(200ms);
+    return primary();
+  }
+};
+
+TEST_F(DroppedClient, IsASetbackIfTheTwinsGotDifferentFiles) {
+  a().guest().files = 1;
+  EXPECT_EQ(drop_by(a()), "B");
+  EXPECT_EQ(client->received, "hi!");
+}
+
+TEST_F(DroppedClient, ButNotIfTheyGotTheSame) { EXPECT_EQ(drop_by(a()), "A"); }
+
+TEST_F(DroppedClient, NorIfTheyAskedForDifferentOnes) {
+  a().guest().paths = a().guest().files = 1;
+  EXPECT_EQ(drop_by(a()), "A");
+}
+
+TEST_F(DroppedClient, NorIfTheFilesHaveDifferedWithoutHarm) {
+  a().guest().files = 1;
+  ASSERT_EQ(ask("?"), "A");
+  EXPECT_EQ(drop_by(a()), "A");
+}
+
+TEST_F(DroppedClient, NorIfItIsTheTwins) {
+  a().guest().files = 1;
+  EXPECT_EQ(drop_by(b()), "A");
+}
+
 struct PeriodicSetback : Setback {
   PeriodicSetback() : Setback({.mode = Mode::kPeriodic}) {}
 };
 
-TEST_F(PeriodicSetback, MayBeBothMachinesSoItDoesNotPauseAPairWithoutItsArbiter) {
+TEST_F(PeriodicSetback, IsNotCopiedHoweverSlowTheArbiterIs) {
   a().arbiter_cut = b().arbiter_cut = true;
   strike(a());
-  EXPECT_FALSE(receives_within("A", 600ms));
-  EXPECT_TRUE(receives_within("A", 400ms));
+  EXPECT_FALSE(receives_within("A", 3s));
+  a().arbiter_cut = b().arbiter_cut = false;
+  EXPECT_TRUE(pair.run_until([&] { return primary() == "B"; }, 1s));
 }
 
 TEST_F(PeriodicSetback, IsHeldForABackupThatTakesOverInTime) {

@@ -19,11 +19,13 @@ Backup::Backup(Replica& replica)
       comparator_(replica.inherited_link ? *replica.comparator
                                          : replica.comparator.emplace(
                                                replica.outflow, replica.settings.max_connections)),
-      installer_(replica.environment, replica.environment, guest_, replica.inherited_link ? 1 : 0),
+      installer_(replica.environment, replica.environment, guest_, replica.answer_guard,
+                 replica.inherited_link ? 1 : 0),
       heard_at_(replica.clocks.awake) {
   replica.egress.silence();
   replica.outflow.direct_to(*this);
   if (replica.settings.shared_mac) replay_log_.emplace(random_number(replica.environment));
+  replica.health.shared_mac.copies.reset();
   replica.crash_trial.dismiss();
   if (replica.inherited_link) {
     carry_on(*replica.inherited_link);
@@ -33,6 +35,8 @@ Backup::Backup(Replica& replica)
   replica.kept_guest ? replica.environment.start_receiving_beside_guest(epoch_)
                      : replica.environment.start_receiving_image(epoch_);
   send(Hello{replica.self, terms_of(replica.settings)});
+  if (const Offenders& offenders = replica.crash_trial.offenders(); offenders.added() > 0)
+    send(Convictions{offenders.convictions()});
 }
 
 Backup::~Backup() {
@@ -51,6 +55,8 @@ bool Backup::on_message(const Message& message) {
   bool old_news = message.epoch + 1 == epoch_ || std::holds_alternative<Promoted>(message.body);
   if (old_news) return switched_over_at_ != Time::min();
   if (message.epoch != epoch_) return false;
+  if (const auto* suspects = std::get_if<CrashSuspects>(&message.body))
+    return replica_.crash_trial.inherit(suspects->timing, suspects->turns);
   if (!agreeing() || link_lost_) return true;
   if (std::holds_alternative<GuestLost>(message.body)) {
     replica_.egress.silence();
@@ -61,8 +67,6 @@ bool Backup::on_message(const Message& message) {
     on_heartbeat(*heartbeat);
     return true;
   }
-  if (const auto* suspects = std::get_if<CrashSuspects>(&message.body))
-    return replica_.crash_trial.inherit(suspects->timing, suspects->turns);
   if (const auto* ping = std::get_if<Ping>(&message.body)) {
     replica_.egress.ping(*ping);
     return true;
@@ -188,6 +192,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
                     .counts_on_spare = replica_.has_warm_spare,
                     .suspects_primary = replica_.answer_guard.suspects_primary(),
                     .copier_is_loaded = watch_copier(),
+                    .certificate_has_expired = replica_.environment.certificate_has_expired(),
                     .vitals = replica_.health.triage.vitals(),
                     .echo = replica_.health.echo_probe.news(replica_.egress.pings_sent())});
 }
@@ -201,7 +206,10 @@ void Backup::on_shared_packet(const wire::MacAddress& next_hop, const wire::Pack
 }
 
 void Backup::note_streamed(Bytes batch) {
+  std::optional<DatagramCopies>& copies = replica_.health.shared_mac.copies;
+  if (!copies) copies.emplace(replay_log_->hasher());
   wire::BatchReader(batch).for_each_packet([&](const wire::InPacket&, const wire::Packet& packet) {
+    if (packet.segment.is_datagram()) copies->on_streamed(packet.segment, replica_.clocks.now);
     replay_log_->on_streamed(packet.segment, replica_.clocks.now);
     hearing_check_.on_streamed(stream_length(packet.segment));
   });
@@ -310,13 +318,18 @@ void Backup::meet_cut(const Cut& cut) {
   const bool is_same_release = cut.release == replica_.environment.guest_release().id;
   const bool may_pass = is_same_release && may_keep_aside(cut);
   if (!may_pass && !installer_.is_whole()) return;
-  if (is_same_release ? holds_checkpoint(cut) : !take_up_release(cut.release)) return;
+  using Reason = Installer::Reason;
+  const Reason reason = installer_.confirmed() == 0 ? Reason::kJoins
+                        : is_same_release           ? Reason::kPrimaryFaresNoWorse
+                                                    : Reason::kDeploy;
+  if (reason == Reason::kPrimaryFaresNoWorse && holds_checkpoint(cut, !may_pass)) return;
+  if (!is_same_release && !take_up_release(cut.release)) return;
   keeps_drift_ = may_pass && replica_.environment.stale_image_bytes() > tuning::kMaxStaleBytes;
   if (may_pass) return pass(cut);
   // The table that a joiner has been given may show what has never left.
   if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut.batch);
   releaser_.set_mode(cut.twin_rests != 0 ? Mode::kPeriodic : replica_.settings.mode);
-  installer_.install([&] {
+  installer_.install(reason, [&] {
     releaser_.adopt_resets();
     replica_.disk.describe(replica_.session->record(), cut, guest_);
   });
@@ -341,8 +354,8 @@ bool Backup::may_keep_aside(const Cut& cut) const {
 // But not while the twins' threads wait for different things, since the primary's may have hung.
 bool Backup::undoes_drift(const Cut& cut) const {
   const bool wait_alike =
-      cut.may_hang_unseen > 1 && cut.may_hang_unseen == consumed_.may_hang_unseen;
-  return (cut.may_hang_unseen == 0 || wait_alike) &&
+      cut.digests.waits != 0 && cut.digests.waits == replica_.environment.guest_digests().waits;
+  return (cut.may_hang_unseen == 0 || wait_alike) && cut.is_in_doubt == 0 &&
          (cut.is_out_of_step != 0 ||
           replica_.environment.stale_image_bytes() > tuning::kMaxStaleBytes);
 }

@@ -64,7 +64,7 @@ class Backup : public Role, private lockstep::Outlet {
   void on_heartbeat(const Heartbeat& heartbeat);
   void advance_checkpoints();
   void meet_cut(const Cut& cut);
-  bool holds_checkpoint(const Cut& cut);
+  bool holds_checkpoint(const Cut& cut, bool overwrites);
   bool may_keep_aside(const Cut& cut) const;
   bool undoes_drift(const Cut& cut) const;
   void pass(const Cut& cut);
@@ -115,6 +115,7 @@ class Backup : public Role, private lockstep::Outlet {
   bool enrolled() const { return replica_.session->record().backup == replica_.self; }
   Duration patience_left() const;  // with the primary's silence
   bool primary_is_overdue() const;
+  bool bears_slow_guest() const;
   std::optional<std::string> doubt() const;
   bool is_in_step() const override { return enrolled() && agreeing() && !doubt(); }
   bool defers_to_primary();
@@ -137,6 +138,7 @@ class Backup : public Role, private lockstep::Outlet {
   // A deploy, in backup_deploy.cc.
   void on_release_offer(const ReleaseOffer& offer);
   void answer_release_offer();
+  Work prepare_spare(const ReleaseOffer& offer);
   bool take_up_release(uint64_t release);
 
   Guest& guest_;
@@ -169,6 +171,7 @@ class Backup : public Role, private lockstep::Outlet {
   CopierWatch copier_;
   JoinWatch join_watch_{replica_.environment, replica_.clocks};
 
+  Time primary_was_healthy_at_ = Time::min();  // by the awake clock
   Time heard_at_;
   Time bears_silence_until_ =
       heard_at_ + replica_.settings.joiner_timeout();  // both by the awake clock
@@ -177,11 +180,14 @@ class Backup : public Role, private lockstep::Outlet {
   Time cut_off_at_ = Time::min();  // when it last heard neither the primary nor the arbiter
   Heartbeat heartbeat_;
   std::optional<std::string> link_lost_;
+  Time last_words_by_ = Time::min();  // by the awake clock
   std::optional<std::string> unlike_twin_;
   std::optional<wire::FileQuestion> file_question_;  // it waits until the image is whole
   bool guest_was_stopped_ = false;
   bool keeps_drift_ = false;  // the last checkpoint stayed aside, though the twins had drifted far
-  uint64_t offered_release_ = 0;  // until that has been answered
+  std::optional<ReleaseOffer> release_offer_;  // until that has been answered
+  int offers_to_spare_ = 0;
+  bool feed_has_offer_ = false;
   bool forgoes_checkpoints_ = false;
   std::optional<Record> exchange_asked_of_;  // what a switchover's swap expects
   Stance stance_ = Stance::kAgreeing;

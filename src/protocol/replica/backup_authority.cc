@@ -10,8 +10,12 @@ namespace abreast::replica {
 // hears at once of a standby's claim.
 constexpr Duration kUrgentTouchEvery = 10ms;
 constexpr Duration kDeferFor = 500ms;
+constexpr Duration kSlowGuestIsBorneFor = 700ms;
+static_assert(kSlowGuestIsBorneFor < kDefaultGuestTimeout + tuning::kTakeoverComesWithin);
 // The primary's call to the arbiter may have hung just before that came back, for 300 ms.
 constexpr Duration kDeferAfterOutageFor = 400ms;
+// CrashSuspects, which the end of another of the link's connections may have overtaken.
+constexpr Duration kLastWordsComeWithin = 30ms;
 constexpr Duration kQuietBeforeLeaving = 100ms;
 // A new feed first offers the whole image by its hashes.
 constexpr Duration kSpareIsWarmAgainWithin = 20s;
@@ -41,7 +45,9 @@ void Backup::take_lease(const Heartbeat& heartbeat) {
 
 void Backup::on_link_down(const std::string& reason) {
   replica_.egress.silence();
-  if (!link_lost_) link_lost_ = "the link to the primary was lost: " + reason;
+  if (link_lost_) return;
+  link_lost_ = "the link to the primary was lost: " + reason;
+  if (replica_.settings.stores) last_words_by_ = replica_.clocks.awake + kLastWordsComeWithin;
 }
 
 void Backup::on_guest_lost(const std::string& how) {
@@ -52,9 +58,11 @@ void Backup::on_guest_lost(const std::string& how) {
 
 // A little longer than the primary waits, so that when only the link fails, it is the one to stay.
 Duration Backup::patience_left() const {
+  const Time primary_waits_until =
+      std::max(bears_silence_until_, heard_at_ + replica_.settings.least_patience());
   const Time until = installer_.last_cut() == 0
                          ? heard_at_ + tuning::kResyncBearsSilenceFor
-                         : std::max(bears_silence_until_ + 2 * replica_.settings.heartbeat,
+                         : std::max(primary_waits_until + 2 * replica_.settings.heartbeat,
                                     heard_at_ + forbearance_);
   return until - replica_.clocks.awake;
 }
@@ -64,10 +72,21 @@ bool Backup::primary_is_overdue() const {
          (bears_silence_until_ - heard_at_) / tuning::kOverdueAtOneIn;
 }
 
+// A takeover would leave one copy, and end the feed that is to prevent that. No time goes on
+// pairing then, so the primary's guest gets some of it, to recover.
+bool Backup::bears_slow_guest() const {
+  return (heartbeat_.health == Health::kGuestStuck || heartbeat_.health == Health::kGuestSlow) &&
+         replica_.settings.guest_timeout >= kDefaultGuestTimeout && !replica_.has_warm_spare &&
+         replica_.environment.fed_spare() == Warmth::kWarming &&
+         replica_.clocks.awake + replica_.settings.guest_timeout <
+             primary_was_healthy_at_ + kSlowGuestIsBorneFor;
+}
+
 std::optional<std::string> Backup::doubt() const {
   if (link_lost_) return link_lost_;
   if (patience_left() <= Duration{}) return "the primary was silent";
-  if (heartbeat_.health != Health::kHealthy) return replica::describe(heartbeat_.health);
+  if (heartbeat_.health != Health::kHealthy && !bears_slow_guest())
+    return replica::describe(heartbeat_.health);
   return replica_.answer_guard.verdict();
 }
 
@@ -85,7 +104,7 @@ void Backup::keep_session() {
   if (gives_up_on_winner()) return;
 
   std::optional<std::string> why = doubt();
-  if (why && session.is_out_of_touch(replica_.settings.touch_interval))
+  if (why && session.is_cut_off(replica_.settings.touch_interval))
     cut_off_at_ = replica_.clocks.awake;
   // From the swap on, this replica is silent until its guest can serve.
   if (primary_is_demoted() && !why && agreeing() && !installer_.installing() &&
@@ -131,7 +150,7 @@ void Backup::keep_session() {
                           (primary_is_sick ? tuning::kSicknessShowsAfter : Duration{});
   // One that is left out on trial counts as sick too, or it would take the service back from a
   // pair that is only slow to form. It still gets its turn if the spare can't reach this machine.
-  session.swap(replica_.eviction(reason, waited, primary_is_sick));
+  replica_.swap_partner_out(replica_.eviction(reason, waited, primary_is_sick));
 }
 
 void Backup::exchange_places() {
@@ -145,8 +164,10 @@ void Backup::exchange_places() {
 void Backup::step_aside(const std::string& why) {
   const bool cannot_rejoin =
       guest_was_stopped_ && heartbeat_.enrolled == 0 && switched_over_at_ == Time::min();
-  if (!replica_.session->record().stands_by(replica_.self) || unlike_twin_ || cannot_rejoin)
+  if (!replica_.session->record().stands_by(replica_.self) || unlike_twin_ || cannot_rejoin) {
+    replica_.guest_has_never_run = installer_.confirmed() == 0 && !guest_was_stopped_;
     return become(RoleName::kSpare, why);
+  }
   replica_.primary_heard_at = replica_.clocks.now - (replica_.clocks.awake - heard_at_);
   if (installer_.installing()) return;
   replay_heard_input();
@@ -193,6 +214,8 @@ bool Backup::prepare_to_revive() {
 // after as long again.
 bool Backup::defers_to_primary() {
   if (!replica_.health.triage.may_put_out()) return true;
+  if (replica_.clocks.awake < last_words_by_ && !replica_.environment.control_has_ended())
+    return true;
   if (heartbeat_.health != Health::kHealthy) return false;
   if (!link_lost_ && replica_.clocks.awake < cut_off_at_ + kDeferAfterOutageFor) return true;
   const bool is_sick = replica_.health.gateway_probe.reach() == GatewayProbe::Reach::kCutOff ||
@@ -246,9 +269,10 @@ checkpoint::FeedPace Backup::feed_pace() const {
 void Backup::on_feed_up() {
   Environment& environment = replica_.environment;
   environment.log("Feeding a spare.");
-  send_message(environment, {epoch_, 0,
-                             FeedOffer{replica_.session->record(), environment.guest_fingerprint(),
-                                       replica_.settings.mode}});
+  send_to_spare(environment, {epoch_, 0,
+                              FeedOffer{replica_.session->record(), environment.guest_fingerprint(),
+                                        replica_.settings.mode}});
+  feed_has_offer_ = false;
   environment.start_feeding(epoch_);
 }
 

@@ -1,21 +1,53 @@
 // The backup's part in a deploy: it has a guest of the new build ready, and takes that up with the
-// first checkpoint of that build.
+// first checkpoint of that build. It sees to it that the spare which it feeds has one too, since a
+// spare can't join in time if it has yet to fetch the build.
 #include "protocol/replica/backup.h"
 
 namespace abreast::replica {
 
+// A spare of 0.1.0 ends its feed at each offer.
+constexpr int kMaxOffersToSpare = 3;
+
 void Backup::on_release_offer(const ReleaseOffer& offer) {
-  offered_release_ = offer.fingerprint.release.id;
-  offered_release_ == 0 ? replica_.follower.forget()
-                        : replica_.follower.want(offer.fingerprint, primary_.address);
+  offers_to_spare_ = 0;
+  const bool spare_has_earlier = std::exchange(feed_has_offer_, false);
+  if (offer.fingerprint.release.id != 0) {
+    release_offer_ = offer;
+    return replica_.follower.want(offer.fingerprint, primary_.address);
+  }
+  release_offer_.reset();
+  replica_.follower.forget();
+  if (spare_has_earlier) send_to_spare(replica_.environment, {epoch_, 0, offer});
 }
 
 void Backup::answer_release_offer() {
-  if (offered_release_ == 0 || !replica_.follower.wants_any()) [[likely]]
+  if (!release_offer_ || !replica_.follower.wants_any()) [[likely]]
     return;
-  const Work work = replica_.follower.progress();
-  if (work.state != Work::kUnderWay)
-    send(ReleaseAnswer{std::exchange(offered_release_, 0), work.failure});
+  Work work = replica_.follower.progress();
+  // The primary sends its files to one machine at a time.
+  if (work.state == Work::kDone) work = prepare_spare(*release_offer_);
+  if (work.state == Work::kUnderWay) return;
+  send(ReleaseAnswer{release_offer_->fingerprint.release.id, work.failure});
+  release_offer_.reset();
+}
+
+// A spare that still counts is about to be fed again, as after a switchover or another deploy.
+Work Backup::prepare_spare(const ReleaseOffer& offer) {
+  Environment& environment = replica_.environment;
+  if (environment.fed_spare() == Warmth::kNone)
+    return {replica_.has_warm_spare ? Work::kUnderWay : Work::kDone};
+  if (!std::exchange(feed_has_offer_, true)) {
+    if (++offers_to_spare_ > kMaxOffersToSpare)
+      return {Work::kFailed, "Its spare keeps hanging up. Upgrade Abreast there, or stop it."};
+    environment.log("The spare loads the new build.");
+    send_to_spare(environment, {epoch_, 0, offer});
+  }
+  const std::optional<Buffer> bytes = environment.take_spares_message();
+  const std::optional<Message> message = bytes ? decode_message(*bytes) : std::nullopt;
+  const auto* answer = message ? std::get_if<ReleaseAnswer>(&message->body) : nullptr;
+  if (answer == nullptr || answer->release != offer.fingerprint.release.id) return {};
+  if (answer->failure.empty()) return {Work::kDone};
+  return {Work::kFailed, "Mend or stop its spare, which says: " + answer->failure};
 }
 
 // Says whether it could.

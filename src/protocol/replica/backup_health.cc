@@ -7,6 +7,7 @@
 namespace abreast::replica {
 
 void Backup::hear_primarys_health(const Heartbeat& heartbeat, Duration deaf_for) {
+  if (heartbeat.health == Health::kHealthy) primary_was_healthy_at_ = replica_.clocks.awake;
   replica_.health.gateway_probe.follow(heartbeat.gateway);
   replica_.health.triage.on_partner(heartbeat.vitals, deaf_for);
   replica_.health.echo_probe.on_news(heartbeat.echo, false);
@@ -66,17 +67,24 @@ void Backup::listen_for_primarys_machine() {
   send(Knock{});
 }
 
-// A joiner has no state to prefer. A twin that doesn't run, as in periodic mode, has had no
-// setback.
-bool Backup::holds_checkpoint(const Cut& cut) {
-  if (installer_.confirmed() == 0) return false;
-  AnswerGuard::Signs signs{.primarys_setbacks = cut.setbacks,
+// A twin that doesn't run, as in periodic mode, has had no setback.
+bool Backup::holds_checkpoint(const Cut& cut, bool overwrites) {
+  const bool has_runaway = cut.is_in_doubt != 0 && heartbeat_.sound_batch < cut.batch &&
+                           cut.runaway_threads > consumed_.runaway_threads;
+  AnswerGuard::Signs signs{.batch = cut.batch,
+                           .primarys_setbacks = cut.setbacks,
                            .twins_setbacks = consumed_.setbacks,
                            .twin_runs = guest_runs(),
+                           .primary_has_runaway = overwrites && has_runaway,
                            .primary_is_at_work = heartbeat_.guest_is_at_work != 0};
   if ((cut.has_inner_waits != 0 || consumed_.has_inner_waits != 0) &&
       cut.has_paused_call <= consumed_.has_paused_call)
     signs.differences = releaser_.differences();
+  const wire::Digests own = replica_.environment.guest_digests();
+  signs.files_differ =
+      guest_runs() && cut.digests.paths == own.paths && cut.digests.files != own.files;
+  signs.primary_drops_client =
+      signs.files_differ && comparator_.differences().primary_has_dropped_client;
   return replica_.answer_guard.holds_checkpoint(signs);
 }
 
@@ -96,7 +104,7 @@ Obstacle Backup::own_obstacle() const {
   if (keeps_drift_ &&
       replica_.environment.stale_image_bytes() > tuning::kStaleBytesThatStallTakeover)
     return Obstacle::kTwinHasDrifted;
-  return replica_.session->is_out_of_touch(replica_.settings.touch_interval)
+  return replica_.session->is_unreliable(replica_.settings.touch_interval)
              ? Obstacle::kBackupWithoutArbiter
              : Obstacle::kNone;
 }

@@ -5,6 +5,17 @@
 #include "protocol/lockstep/timestamp_echo.h"
 
 namespace abreast::replica {
+namespace {
+
+constexpr size_t kMaxSignsOfLife = 1024;
+
+void append_record(Buffer& batch, const wire::InPacket& header, const wire::Packet& packet) {
+  append(batch, bytes_of(header));
+  append(batch, packet.bytes);
+  wire::clear_id_and_checksums(MutableBytes(batch).last(packet.bytes.size()), packet);
+}
+
+}  // namespace
 
 Batcher::Batcher(Platform& platform, Guest& guest, const Clocks& clocks,
                  ServiceClock& service_clock)
@@ -16,6 +27,12 @@ Batcher::Batcher(Platform& platform, Guest& guest, const Clocks& clocks,
 
 void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, Duration waited,
                   bool drops_repeats) {
+  if (wire::is_sign_of_life(packet.segment)) [[unlikely]] {
+    if (signs_of_life_.size() == kMaxSignsOfLife) signs_of_life_.clear();  // they soon come again
+    Buffer& record = signs_of_life_[packet.segment.source.value];
+    record.clear();
+    return append_record(record, {.next_hop = next_hop}, packet);
+  }
   last_packet_at_ = clocks_.now;
   last_wait_ = waited;
   if (!drops_repeats) {
@@ -32,9 +49,7 @@ void Batcher::add(const wire::MacAddress& next_hop, const wire::Packet& packet, 
     last_name_ = std::max<wire::Incarnation>(last_name_ + 1, service_clock_.stamp(clocks_.now));
     header.incarnation = last_name_;
   }
-  append(filling_.bytes, bytes_of(header));
-  append(filling_.bytes, packet.bytes);
-  wire::clear_id_and_checksums(MutableBytes(filling_.bytes).last(packet.bytes.size()), packet);
+  append_record(filling_.bytes, header, packet);
   ++filling_.packets;
   filling_.merged += packet.merged;
   packets_in_flight_ += packet.merged;
@@ -56,7 +71,12 @@ Batcher::Issued Batcher::issue(uint8_t flags, wire::FileAnswer file_answer, Brin
   std::optional<Filling> nothing;
   Filling& filling = brings == Brings::kAll ? filling_ : nothing.emplace();
   const bool brings_time = brings != Brings::kNoTime || issued_at_ == Time{};
-  if (brings_time) issued_at_ = clocks_.now;
+  if (brings_time) {
+    issued_at_ = clocks_.now;
+    for (const auto& [mount, record] : signs_of_life_) append(filling.bytes, record);
+    filling.packets += signs_of_life_.size();
+    signs_of_life_.clear();
+  }
   if (!orders_.empty()) {
     const auto* bytes = reinterpret_cast<const uint8_t*>(orders_.data());
     filling.bytes.insert(filling.bytes.begin() + sizeof(wire::Batch), bytes,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "protocol/environment/clocks.h"
 #include "protocol/flow/tuning.h"
@@ -113,6 +114,9 @@ class Batcher {
   const Clocks& clocks_;
   ServiceClock& service_clock_;
   Filling filling_;
+  // Each mount's latest. The file server frees the locks of a mount that it doesn't hear while its
+  // time passes. So these wait behind nothing, and go with whichever batch brings time.
+  std::map<uint32_t, Buffer> signs_of_life_;
   Buffer issued_;
   std::vector<wire::Order> orders_;
   lockstep::RepeatFilter repeats_;

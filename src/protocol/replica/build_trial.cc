@@ -13,8 +13,11 @@ constexpr size_t kMaxRequestsTried = 64;
 constexpr Duration kLongestWaitForIdleness = 1s;
 constexpr int kIdlenessGetsOneIn = 4;  // parts of the time that is allowed
 // By the server's clock, which a rehearsal may hurry, since it is put back. That clock is never
-// behind the real one, so clients wait no longer either.
-constexpr Duration kRehearsalLasts = 1s;
+// behind the real one. At first each timer gets its turn, and after that the steps grow, until a
+// server that drains its clients before it ends would have given up on them.
+constexpr Duration kRehearsalIsExactFor = 1s;
+constexpr Duration kRehearsalLasts = 2min;
+constexpr int kLaterStepIsOneIn = 8;  // parts of the time so far
 
 // No batch of the trial's outlasts it.
 template <typename Header>
@@ -112,19 +115,29 @@ Time BuildTrial::rehearse() {
   const wire::Consumed consumed = consumed_.value();
   if (consumed.phase == wire::ServerPhase::kEnded) give_up("The signal would end the server.");
   if (consumed.handles_fault != 0) give_up("The signal would crash the server.");
-  const int64_t last_ns = first_stamp_ns_ + kRehearsalLasts.count();
-  if (consumed.runaway_threads != 0 && service_clock_.stamp(clocks_.now) >= last_ns)
+  const Duration lasted(stamp_ns_ - first_stamp_ns_);
+  const bool is_exact = lasted < kRehearsalIsExactFor;
+  const bool is_out_of_time = clocks_.now >= began_at_ + kRehearsalIsExactFor;
+  const bool computes = consumed.runaway_threads != 0;
+  has_outlived_signal_ |= !is_exact && !computes;
+  if (computes && is_out_of_time && !has_outlived_signal_)
     give_up("The server was still computing after 1 s, and may yet end: see `--unrehearsed`.");
-  if (consumed.phase != wire::ServerPhase::kEnding || stamp_ns_ >= last_ns || !failure_.empty()) {
+  if (consumed.phase != wire::ServerPhase::kEnding || lasted >= kRehearsalLasts || is_out_of_time ||
+      !failure_.empty()) {
+    if (consumed.not_listening != 0)
+      give_up("The signal would leave the server without a listener.");
     step_ = Step::kParkingOld;
     issue(wire::Batch::kCut);
-  } else {
-    // A thread that computes needs its real time.
-    const int64_t next_ns = std::min(consumed.next_timer_ns, last_ns);
-    if (consumed.runaway_threads == 0)
-      stamp_ns_ = std::max(stamp_ns_ + kLongestTick.count(), next_ns);
-    issue(0);
+    return Time::max();
   }
+  // A thread that computes needs its real time.
+  if (!computes || has_outlived_signal_) {
+    const Duration step = is_exact ? kLongestTick : lasted / kLaterStepIsOneIn;
+    const int64_t last_ns =
+        first_stamp_ns_ + (is_exact ? kRehearsalIsExactFor : kRehearsalLasts).count();
+    stamp_ns_ = std::max(stamp_ns_ + step.count(), std::min(consumed.next_timer_ns, last_ns));
+  }
+  issue(0);
   return Time::max();
 }
 

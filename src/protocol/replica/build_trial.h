@@ -87,11 +87,13 @@ class BuildTrial {
   const uint64_t batch_;
   const InputQueue& waiting_;
   const lockstep::Rewriter& rewriter_;
-  const Time ends_at_ = clocks_.now + order_.allowed_ms * 1ms;
+  const Time began_at_ = clocks_.now;
+  const Time ends_at_ = began_at_ + order_.allowed_ms * 1ms;
   Step step_ = order_.rehearsed_signal != 0 ? Step::kRehearsing : Step::kEnding;
   int64_t stamp_ns_ = service_clock_.stamp(clocks_.now);  // of the latest batch
   const int64_t first_stamp_ns_ = stamp_ns_;
   Time serves_until_{};
+  bool has_outlived_signal_ = false;        // for the first second, and has been idle since
   std::optional<wire::Consumed> consumed_;  // unless a batch is being run
   Time issued_at_{};
   Time awaited_since_{};  // by the awake clock

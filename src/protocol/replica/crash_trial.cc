@@ -23,13 +23,7 @@ constexpr Duration kLongestRunWithNoInput = 5s;
 constexpr Duration kFirstBackoff = 250ms;
 constexpr Duration kLongestBackoff = 30s;
 constexpr int kCrashesOfHopelessState = 3;
-
-constexpr int kConvictionsThatCastDoubt = 3;
-constexpr Duration kConvictionIsRecentFor = 5min;
-constexpr int kCrashesBeforeBar = 3;
-constexpr Duration kCrashesCountFor = 1h;
-constexpr Duration kFirstBar = 1min;  // it doubles with each further crash
-constexpr int kMostDoublings = 5;
+constexpr Duration kSegmentsLiveFor = 2min;  // RFC 9293
 
 // This crosses the link, and the packet follows it.
 struct HandedPacket {
@@ -69,6 +63,7 @@ bool CrashTrial::has_just_deadlocked(const wire::Consumed& consumed) {
 
 void CrashTrial::begin(Stage stage) {
   stage_ = stage == Stage::kTurns && turns_.empty() ? Stage::kIdle : stage;
+  if (stage_ == Stage::kIdle) timing_ = {};
   given_ = 0;
   awaited_batch_.reset();
   no_input_since_.reset();
@@ -79,21 +74,25 @@ void CrashTrial::begin(Stage stage) {
 }
 
 void CrashTrial::on_guest_lost(Death death) {
-  if (stage_ == Stage::kIdle) {
-    indict(death);
+  if (stage_ == Stage::kIdle || stage_ == Stage::kInherited) {
+    // An inherited trial may lack suspects, so it is kept only if it knows more than this replica.
+    const bool has_evidence =
+        !turns_.empty() && (turns_.front().blame > 0 || turns_.front().is_sentence);
+    if (!has_evidence && !unsaved_.empty()) indict(death);
   } else if (stage_ == Stage::kTurns) {
     Turn& turn = turns_.front();
     const int blame = death == Death::kCrash ? kBlameOfCrash : kBlameOfUnexplainedDeath;
     turn.blame = turn.has_one_sender() ? turn.blame + blame : kBlameOfUnexplainedDeath;
     // If the last checkpoint had the cause already, it must have the time to show again.
     timing_.no_input_for_ns = 2 * (clocks_.awake - proven_at_).count();
-  } else if (stage_ != Stage::kInherited) {
+  } else {
     backoff_ = std::clamp(2 * backoff_, kFirstBackoff, kLongestBackoff);
     crashes_by_itself_ += death == Death::kCrash ? 1 : 0;
     if (!turns_.empty()) turns_.front().blame = 0;
   }
   could_wake_ = false;
   died_at_ = clocks_.now;
+  was_crash_ = death == Death::kCrash || is_under_way();
   unsaved_ = {};
   begin(Stage::kDown);
 }
@@ -178,6 +177,10 @@ void CrashTrial::take_up_inherited(uint64_t batch) {
 
 bool CrashTrial::state_cannot_go_on() const {
   return crashes_by_itself_ >= kCrashesOfHopelessState;
+}
+
+bool CrashTrial::expects_return() const {
+  return follows_crash() && clocks_.now < died_at_ + kSegmentsLiveFor;
 }
 
 void CrashTrial::acquit_through(uint64_t batch) {
@@ -268,7 +271,7 @@ void CrashTrial::judge_first_turn() {
 
 // The guest takes a RST only at the very byte that it expects. Unless it has said which that is,
 // one of those segments began there. It then answers an ACK as it would any stranger's, which tells
-// the client.
+// the client. A dial takes only a RST that acknowledges its SYN.
 void CrashTrial::convict(UnsavedPackets packets) {
   const wire::Segment last = packets.back().segment();
   platform_.log(fmt::format("What {}:{} sent has crashed the server twice, so it is to be {}.",
@@ -283,26 +286,25 @@ void CrashTrial::convict(UnsavedPackets packets) {
     wire::append_packet(packets.back().bytes, exact);
   }
   turns_.push_front({with_only(wire::kAck, {packets.back()}), true});
-  turns_.push_front({with_only(wire::kRst, packets), true});
+  std::erase_if(reminders_, [&](const auto& each) { return each.first < clocks_.now; });
+  reminders_.emplace_back(clocks_.now + kSegmentsLiveFor, turns_.front().packets.back());
+  turns_.push_front({with_only(wire::kRst | wire::kAck, packets), true});
   ++connections_reset_;
-  if (clocks_.now > std::exchange(convicted_at_, clocks_.now) + kConvictionIsRecentFor)
-    convictions_in_a_row_ = 0;
-  ++convictions_in_a_row_;
-
-  std::erase_if(offenders_, [&](const auto& each) {
-    return clocks_.now > each.second.last_at + kCrashesCountFor;
-  });
-  Offender& offender = offenders_[last.source.value];
-  offender.last_at = clocks_.now;
-  // A switchover or a power cut may have come before the last sentence was carried out.
-  const std::pair place(last.source_port, packets.back().segment().sequence.value);
-  if (std::exchange(offender.last_place, place) == place) return;
-  if (++offender.crashes < kCrashesBeforeBar) return;
-  const Duration bar =
-      kFirstBar * (1 << std::min(offender.crashes - kCrashesBeforeBar, kMostDoublings));
-  offender.barred_until = clocks_.now + bar;
+  const bool is_new = offenders_.add({.client = last.source,
+                                      .sequence = packets.back().segment().sequence.value,
+                                      .port = last.source_port});
+  const Duration bar = offenders_.bar_of(last.source);
+  if (!is_new || bar == Duration{}) return;
   platform_.log(fmt::format("{} keeps crashing the server, so it can open no connection for {} s.",
                             last.source.text(), bar / 1s));
+}
+
+UnsavedPackets CrashTrial::reminders() const {
+  UnsavedPackets packets;
+  for (const auto& [until, packet] : reminders_) {
+    if (clocks_.now < until) packets.push_back(packet);
+  }
+  return packets;
 }
 
 // Some servers die of a RST too. If a FIN comes just before it, they read an ordinary end, and the
@@ -313,19 +315,6 @@ void CrashTrial::soften(const UnsavedPackets& sentence) {
   if (sentence.front().segment().has(wire::kRst))
     softer.insert(softer.end(), sentence.begin(), sentence.end());
   turns_.push_front({std::move(softer), true});
-}
-
-// Clients that are barred can't show that it still crashes.
-bool CrashTrial::keeps_convicting() const {
-  const auto is_barred = [&](const auto& each) { return bars({each.first}); };
-  return (convictions_in_a_row_ >= kConvictionsThatCastDoubt &&
-          clocks_.now < convicted_at_ + kConvictionIsRecentFor) ||
-         std::ranges::any_of(offenders_, is_barred);
-}
-
-bool CrashTrial::bars(wire::Ipv4Address client) const {
-  const auto found = offenders_.find(client.value);
-  return found != offenders_.end() && clocks_.now < found->second.barred_until;
 }
 
 }  // namespace abreast::replica

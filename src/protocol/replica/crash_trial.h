@@ -13,11 +13,11 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/environment.h"
 #include "protocol/lockstep/report.h"
+#include "protocol/replica/offenders.h"
 #include "protocol/replica/unsaved_input.h"
 
 namespace abreast::replica {
@@ -48,11 +48,13 @@ class CrashTrial {
   bool has_just_deadlocked(const wire::Consumed& consumed);
   // A guest that held the service's state, or was replaying its log, has ended.
   void on_guest_lost(Death death);
+  // That guest crashed, or ended during a trial, and there has been no other since.
+  bool follows_crash() const { return stage_ == Stage::kDown && was_crash_; }
   // The service has gone on elsewhere, or has been started anew.
   void dismiss();
 
-  // A backup whose twin doesn't run outlives a crash, and takes the trial over with the service.
-  // It gets only the first turns. inherit() returns false for nonsense.
+  // A backup whose twin has yet to run the input outlives a crash, and takes the trial over with
+  // the service. It gets only the first turns. inherit() returns false for nonsense.
   Buffer hand_on() const;
   const Timing& timing() const { return timing_; }
   bool inherit(const Timing& timing, Bytes turns);
@@ -62,6 +64,8 @@ class CrashTrial {
   // For a spare. A state that dies by itself is tried less and less often.
   Time may_recover_at() const { return died_at_ + backoff_; }
   bool state_cannot_go_on() const;
+  // So what clients send meanwhile is worth keeping.
+  bool expects_return() const;
   // The state that has come back has had that batch, and lived.
   void acquit_through(uint64_t batch);
   void on_recovered();
@@ -76,11 +80,12 @@ class CrashTrial {
   void on_awaited_batch_saved();
   // A checkpoint after that batch could hold the turn's input half done, and crash for ever.
   bool is_too_soon_to_save(const wire::Consumed& consumed, int64_t stamp_ns) const;
-  // New connections from a client that keeps crashing the server are ignored for a while.
-  bool bars(wire::Ipv4Address client) const;
-  // So many have lately been reset that the fault may be the state's. Only an operator can tell.
-  bool keeps_convicting() const;
+  // An ACK for each connection that has lately been reset. The guest answers it with the RST that
+  // tells the client, and has no record from which to send that again.
+  UnsavedPackets reminders() const;
 
+  Offenders& offenders() { return offenders_; }
+  const Offenders& offenders() const { return offenders_; }
   uint64_t recoveries() const { return recoveries_; }
   uint64_t connections_reset() const { return connections_reset_; }
 
@@ -98,12 +103,6 @@ class CrashTrial {
     int blame = 0;             // for the deaths in it
 
     bool has_one_sender() const { return packets.front().sender == packets.back().sender; }
-  };
-  struct Offender {
-    int crashes = 0;
-    std::pair<uint16_t, uint32_t> last_place;  // its port, and the byte of the reset
-    Time last_at{};
-    Time barred_until = Time::min();
   };
 
   void begin(Stage stage);
@@ -127,14 +126,14 @@ class CrashTrial {
   Time proven_at_{};
   Timing timing_;
   std::optional<Time> no_input_since_;
-  std::map<uint32_t, Offender> offenders_;  // by their addresses; one at most for each crash
+  Offenders offenders_{clocks_};
+  std::deque<std::pair<Time, UnsavedPacket>> reminders_;  // each with its end
 
   bool could_wake_ = false;  // this guest, after its last batch
   Time died_at_{};
+  bool was_crash_ = false;
   Duration backoff_{};
-  int crashes_by_itself_ = 0;     // in a row
-  int convictions_in_a_row_ = 0;  // each soon after the last
-  Time convicted_at_{};
+  int crashes_by_itself_ = 0;  // in a row
   uint64_t recoveries_ = 0;
   uint64_t connections_reset_ = 0;
 };

@@ -193,6 +193,23 @@ TEST_F(CrashTrialTest, HandsASuccessorOneTurnOfWhatItsStateLacks) {
   EXPECT_FALSE(trial_.is_under_way());
 }
 
+TEST_F(CrashTrialTest, ASuccessorThatDiesTooKeepsTheEvidence) {
+  feed(1);
+  die();
+  outlive(take_turn());
+  take_turn();
+  trial_.on_guest_lost(Death::kCrash);
+  const Buffer turns = trial_.hand_on();
+  trial_.dismiss();
+  feed(1);
+  ASSERT_TRUE(trial_.inherit({}, turns));
+  die();
+  deaths_ = 0;
+  run({1});
+  EXPECT_THAT(reset_, ElementsAre(1));
+  EXPECT_EQ(deaths_, 0);
+}
+
 TEST_F(CrashTrialTest, LeavesNothingForALaterTakeover) {
   feed(1);
   trial_.on_guest_lost(Death::kCrash);
@@ -216,15 +233,15 @@ TEST_F(CrashTrialTest, TakesADeadlockForACrashOnlyIfItBeginsWithUnsavedInput) {
 
 TEST_F(CrashTrialTest, BarsAClientForAWhileAfterItsThirdCrash) {
   for (uint16_t port : {1, 2, 3}) {
-    EXPECT_FALSE(trial_.bars(kClient));
+    EXPECT_FALSE(trial_.offenders().bars(kClient));
     feed(port);
     die();
     run({port});
   }
-  EXPECT_TRUE(trial_.bars(kClient));
-  EXPECT_FALSE(trial_.bars({8}));
+  EXPECT_TRUE(trial_.offenders().bars(kClient));
+  EXPECT_FALSE(trial_.offenders().bars({8}));
   clocks_.now += 1min;
-  EXPECT_FALSE(trial_.bars(kClient));
+  EXPECT_FALSE(trial_.offenders().bars(kClient));
 }
 
 TEST_F(CrashTrialTest, GivesUpOnlyOnAStateThatCrashesWithNoInput) {
@@ -250,7 +267,7 @@ TEST_F(CrashTrialTest, AndOnOneThatEveryRequestCrashes) {
     feed(port);
     die();
     run({port});
-    EXPECT_EQ(trial_.keeps_convicting(), port >= 3);
+    EXPECT_EQ(trial_.offenders().keep_coming(), port >= 3);
   }
   support::known_bug(791, [&] { EXPECT_TRUE(trial_.state_cannot_go_on()); });
 }

@@ -13,7 +13,7 @@ struct DeployReport {
   enum class Stage {
     kNone,
     kPreparing,        // this machine starts the new build, which parks before main()
-    kPreparingBackup,  // and so does the backup, which fetches the files if it lacks them
+    kPreparingBackup,  // and so do the backup and its spare, which fetch any files that they lack
     kCutting,          // the checkpoint to go back to
     kSettling,         // clients wait from here on. What came before that checkpoint is leaving
     kTrying,           // see BuildTrial

@@ -54,16 +54,19 @@ void Guest::write_parsed(const wire::BatchReader& reader) {
   ++batches_ahead_;
   port_.write_to_guest({reader.record()});
   for (auto& [in, packet] : parsed_) {
-    Bytes headers = packet.headers();
-    if (!packet.segment.dials()) {
+    wire::Sequence ack;
+    if (packet.segment.dials()) {
+      ack = rewriter_.start_for_successor(packet.segment, in.incarnation);
+    } else {
       const auto inbound = rewriter_.inbound(packet.segment);
       in.incarnation = inbound.incarnation;
+      ack = inbound.ack;
       if (!packet.segment.payload.empty()) asked_.push_back(in.incarnation);
-      scratch_.assign(headers.begin(), headers.end());
-      wire::overwrite_ack(scratch_, packet, inbound.ack);
-      headers = scratch_;
     }
-    port_.write_to_guest({bytes_of(in), headers, packet.segment.payload});
+    const Bytes headers = packet.headers();
+    scratch_.assign(headers.begin(), headers.end());
+    wire::overwrite_ack(scratch_, packet, ack);
+    port_.write_to_guest({bytes_of(in), scratch_, packet.segment.payload});
   }
   port_.publish_to_guest();
   at_cut_ = (header.flags & wire::Batch::kCut) != 0;

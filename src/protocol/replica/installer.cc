@@ -37,9 +37,23 @@ std::optional<Cut> Installer::reached() const {
   return ahead_.front().cut;
 }
 
-void Installer::install(const std::function<void()>& with_offsets) {
+bool Installer::is_true(Reason reason, const Cut& cut) const {
+  switch (reason) {
+    case Reason::kJoins:
+      return confirmed_ == 0;
+    case Reason::kPrimaryFaresNoWorse:
+      return guard_.has_cleared(cut.batch);
+    case Reason::kDeploy:
+      return cut.release != release_;
+  }
+  return false;
+}
+
+void Installer::install(Reason reason, const std::function<void()>& with_offsets) {
   ABREAST_CHECK(is_whole());
   const auto& [cut, offsets] = ahead_.front();
+  ABREAST_CHECK(is_true(reason, cut));
+  release_ = cut.release;
   std::vector<lockstep::Offset> changes;
   for (const auto& [tuple, offset] : std::exchange(offsets_aside_, guest_.rewriter().empty_table()))
     changes.push_back(offset);

@@ -8,16 +8,25 @@
 
 #include <deque>
 
+#include "protocol/replica/answer_guard.h"
 #include "protocol/replica/guest.h"
 
 namespace abreast::replica {
 
 class Installer {
  public:
-  // The first three must outlive it. `confirmed` is the checkpoint that the guest has: 0 for
+  // Why the guest may be overwritten. That time has run out is none of these.
+  enum class Reason {
+    kJoins,                // it is no twin yet
+    kPrimaryFaresNoWorse,  // as AnswerGuard has found at this very cut
+    kDeploy,               // an operator has asked for the build that the checkpoint holds
+  };
+
+  // The first four must outlive it. `confirmed` is the checkpoint that the guest has: 0 for
   // none.
-  Installer(ImagePort& image, StorePort& store, Guest& guest, uint64_t confirmed)
-      : image_(image), store_(store), guest_(guest), confirmed_(confirmed) {}
+  Installer(ImagePort& image, StorePort& store, Guest& guest, const AnswerGuard& guard,
+            uint64_t confirmed)
+      : image_(image), store_(store), guest_(guest), guard_(guard), confirmed_(confirmed) {}
 
   // Whether a part of `checkpoint` may come on the stream now.
   bool expects(uint64_t checkpoint) const;
@@ -33,7 +42,8 @@ class Installer {
   // Begins to install the checkpoint, which must be whole. That needs nothing more from the
   // primary, and must be finished before a takeover, so the checkpoint counts as confirmed.
   // `with_offsets` is called once the guest has the checkpoint's, before its image is touched.
-  void install(const std::function<void()>& with_offsets);
+  // It is the one way to overwrite a twin, and checks `reason` (rule 26).
+  void install(Reason reason, const std::function<void()>& with_offsets);
   // Or else the guest is to go on from the cut that it has reached. Gives the primary's offsets
   // that have changed since the last checkpoint.
   std::vector<lockstep::Offset> pass();
@@ -55,9 +65,13 @@ class Installer {
     std::vector<lockstep::Offset> offsets;
   };
 
+  bool is_true(Reason reason, const Cut& cut) const;
+
   ImagePort& image_;
   StorePort& store_;
   Guest& guest_;
+  const AnswerGuard& guard_;
+  std::optional<uint64_t> release_;  // of the last install
   uint64_t confirmed_;
   uint64_t arrived_ = confirmed_;
   uint64_t passed_ = confirmed_;           // or installed

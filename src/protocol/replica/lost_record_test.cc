@@ -55,6 +55,13 @@ class LostRecordTest : public support::PairFixture {
     pair.run(2s);
   }
 
+  // A machine that was killed would otherwise come back with an empty disk.
+  void boot_with(const std::string& kept_record, char name) {
+    pair.restart(name);
+    pair.machine(name).keep_record(kept_record);
+    pair.restart(name);
+  }
+
   bool is_restored_from(ScriptedEnvironment& machine) {
     return pair.run_until(
         [&] { return machine.node().restore_record(false) == Restoration::kNotNeeded; });
@@ -393,11 +400,38 @@ TEST_F(RestartedMembersTest, BackupServesNoOldStateThoughNothingIsLeftOfTheNewer
   EXPECT_THAT(b().status().note, HasSubstr("out of touch"));
 }
 
+TEST_F(RestartedMembersTest, NorIfTheyWereRestoredWithinAMoment) {
+  pair.run(3s);
+  b().frozen = true;
+  ScriptedArbiter snapshot = pair.arbiter;
+  snapshot.term = "after a restart";
+  snapshot.lives.fill(MemberLife{"later"});
+  ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }, 900ms));
+  pair.run(20ms);
+  pair.kill('A');
+  pair.arbiter = snapshot;
+  b().frozen = false;
+  EXPECT_FALSE(serves_within('B', 10s));
+  EXPECT_THAT(b().status().note, HasSubstr("out of touch"));
+}
+
 TEST_F(RestartedMembersTest, BackupWaitsUntilItsPartnersMachineIsBack) {
+  const std::string kept = a().kept_record();
   lose_primary_in_a_gap(2);
   EXPECT_FALSE(serves_within('B', 10s));
-  pair.restart('A');
+  boot_with(kept, 'A');
   EXPECT_TRUE(serves_within('B', 2s));
+}
+
+TEST_F(RestartedMembersTest, AMachineThatWasWipedVouchesForNothingHoweverOftenItRestarts) {
+  pair.arbiter = leave_behind(b());
+  pair.kill('A');
+  pair.arbiter.lives.fill(MemberLife{"later"});
+  b().frozen = false;
+  for (int boots = 0; boots < 2; ++boots) {
+    pair.restart('A');
+    EXPECT_FALSE(serves_within('B', 5s));
+  }
 }
 
 TEST_F(RestartedMembersTest, OrUntilAnOperatorRevivesIt) {
@@ -438,11 +472,12 @@ TEST_F(BalancerTest, BackupTakesOverAfterAShortElection) {
 
 // It is told just what the replaced primary is, in the next test.
 TEST_F(BalancerTest, BackupWaitsAfterALongElectionUntilItCanAskTheOtherMembersAndItsPartner) {
+  const std::string kept = a().kept_record();
   EXPECT_FALSE(takes_over_after_an_election_of(6s));
   EXPECT_THAT(b().status().note, HasSubstr("out of touch"));
   pair.arbiter.has_one_address = false;
   EXPECT_FALSE(serves_within('B', 3s));  // they may have been restarted, for all that it knows
-  pair.restart('A');
+  boot_with(kept, 'A');
   EXPECT_TRUE(serves_within('B', 1s));
 }
 
@@ -574,6 +609,18 @@ TEST_F(LostRecordTest, NeitherReplicaOfAPairGoesOnAloneIfCopiesOfBothHaveWritten
   pair.run(200ms);
   EXPECT_FALSE(serves_within('A', 2s) || serves_within('B', 2s));
   EXPECT_EQ(pair.arbiter.record().epoch, 1U);
+}
+
+TEST_F(LostRecordTest, ACopyThatIsPutOutBeforeItsFirstWriteDoesNotStandBy) {
+  pair.run(1s);
+  pair.kill('A');
+  pair.arbiter.tallies["B"] += 20;
+  Record parted = pair.arbiter.record();
+  ++parted.epoch;
+  parted.standby = StandbyPlace{.member = std::exchange(parted.backup, std::nullopt).value()};
+  pair.arbiter.write(parted);
+  pair.run(5s);
+  EXPECT_EQ(pair.arbiter.record(), parted);
 }
 
 TEST_F(LostRecordTest, LonePrimaryServesOnIfItsOwnWritesWereUnanswered) {

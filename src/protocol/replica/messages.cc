@@ -51,6 +51,7 @@ template <> constexpr uint16_t kKind<BatchFacts> = 32;
 template <> constexpr uint16_t kKind<ReleaseOffer> = 40;
 template <> constexpr uint16_t kKind<ReleaseAnswer> = 41;
 template <> constexpr uint16_t kKind<CrashSuspects> = 32786;
+template <> constexpr uint16_t kKind<Convictions> = 32790;
 // clang-format on
 
 constexpr uint16_t kFirstOptionalKind = 0x8000;
@@ -83,7 +84,7 @@ constexpr bool kIsJson = kIsOneOf<T, Welcome, Hello, FeedOffer, ReleaseOffer, Re
 template <typename T>
 constexpr bool kEndsInBytes = kIsOneOf<T, Input, Reports, Relay, Detour, BatchFacts, CrashSuspects>;
 template <typename T>
-constexpr bool kIsList = kIsOneOf<T, Offsets, Summaries, Divergences>;
+constexpr bool kIsList = kIsOneOf<T, Offsets, Summaries, Divergences, Convictions>;
 
 // Where a structure's health section begins, or else its end.
 template <typename T>
@@ -94,7 +95,7 @@ template <>
 constexpr size_t kHeadBytes<HeartbeatAck> = offsetof(HeartbeatAck, vitals);
 
 template <typename T>
-void send_body(LinkPort& link, const Message& message, const T& body) {
+void send_body(LinkPort& link, const Message& message, const T& body, Channel usual) {
   const auto send = [&](Channel channel, size_t head_bytes, auto... parts) {
     const Envelope envelope{.spoken = Spoken::own(),
                             .kind = kKind<T>,
@@ -107,8 +108,7 @@ void send_body(LinkPort& link, const Message& message, const T& body) {
   Channel channel = kIsOneOf<T, Heartbeat, HeartbeatAck, Withdraw, Promoted, GuestLost,
                              CrashSuspects, Ping, Knock>
                         ? Channel::kControl
-                    : std::is_same_v<T, FeedOffer> ? Channel::kFeed
-                                                   : Channel::kStream;
+                        : usual;
   if constexpr (kIsJson<T>) {
     const std::string text = json_text(nlohmann::json(body));
     send(channel, 0, Buffer(text.begin(), text.end()));
@@ -181,7 +181,13 @@ std::optional<Message> decode_kind(const Envelope& envelope, Reader reader) {
 }  // namespace
 
 void send_message(LinkPort& link, const Message& message) {
-  std::visit([&](const auto& body) { send_body(link, message, body); }, message.body);
+  std::visit([&](const auto& body) { send_body(link, message, body, Channel::kStream); },
+             message.body);
+}
+
+void send_to_spare(LinkPort& link, const Message& message) {
+  std::visit([&](const auto& body) { send_body(link, message, body, Channel::kFeed); },
+             message.body);
 }
 
 std::optional<Message> decode_message(Bytes bytes) {

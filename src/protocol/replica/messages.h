@@ -68,6 +68,7 @@ struct Heartbeat {
   uint16_t throttles_feed = 0;
   uint16_t join_still_ms = 0;     // see JoinWatch
   uint32_t guest_is_at_work = 0;  // see Controller::guest_off_work_for()
+  uint64_t sound_batch = 0;       // see RunawayGuard
   // The health section.
   GatewayNews gateway;
   DeliveryNews delivery;
@@ -120,7 +121,9 @@ struct Cut {
   uint64_t may_be_dying = 0;    // so no disk is to have it in place of an earlier one
   uint64_t may_stay_aside = 0;  // the primary knows of no reason to install it
   uint64_t release = 0;         // the id of the one whose image it is
-  uint64_t is_out_of_step = 0;  // the twins' timers may be: see RunawayGuard
+  uint32_t is_out_of_step = 0;  // the twins' timers may be: see RunawayGuard
+  uint32_t is_in_doubt = 0;     // likewise
+  wire::Digests digests;
 };
 
 // Some of its table of connections, ahead of the first cut. It has released all that is in there.
@@ -148,7 +151,7 @@ struct Relay {
 };
 
 // A deploy: the backup is to have a twin of this guest ready. With a release of 0, it is called
-// off.
+// off. The backup passes it on to the spare that it feeds, and answers once that has.
 struct ReleaseOffer {
   Fingerprint fingerprint;
 };
@@ -194,7 +197,8 @@ struct HeartbeatAck {
   uint8_t counts_on_spare = 0;   // see Replica::has_warm_spare
   uint8_t suspects_primary = 0;  // see AnswerGuard
   uint8_t copier_is_loaded = 0;  // see CopierWatch
-  uint8_t unused[4] = {};
+  uint8_t certificate_has_expired = 0;
+  uint8_t unused[3] = {};
   // The health section.
   Vitals vitals;
   EchoNews echo;
@@ -249,17 +253,22 @@ struct Summons {};
 // Its last words, so that the other doesn't blame the link when that closes.
 struct GuestLost {};
 
-// From a primary whose guest is dying of input that no twin has seen. It replaces any earlier one:
-// see CrashTrial::hand_on().
+// From a primary whose guest may be dying of its input. It replaces any earlier one: see
+// CrashTrial::hand_on().
 struct CrashSuspects {
   CrashTrial::Timing timing;
   Bytes turns;
 };
 
+// All that it knows of: see Offenders.
+struct Convictions {
+  std::vector<Conviction> convictions;
+};
+
 using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
                           Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
-                          Reports, Detour, GuestLost, CrashSuspects, FeedOffer, Ping, Knock,
-                          wire::FileQuestion, wire::FileAnswer, Clearance, Saved, Summons,
+                          Reports, Detour, GuestLost, CrashSuspects, Convictions, FeedOffer, Ping,
+                          Knock, wire::FileQuestion, wire::FileAnswer, Clearance, Saved, Summons,
                           ReleaseOffer, ReleaseAnswer, BatchFacts>;
 
 struct Message {
@@ -272,6 +281,7 @@ struct Message {
 inline constexpr uint32_t kLinkVersion = 28;
 
 void send_message(LinkPort& link, const Message& message);
+void send_to_spare(LinkPort& link, const Message& message);
 
 // Gives nothing if it is malformed, of an unknown kind, or from a release that this one can't pair
 // with. Views in it point into `bytes`.

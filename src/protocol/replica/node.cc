@@ -62,6 +62,8 @@ Time Node::advance_role() {
   replica_.canvass.advance();
   if (replica_.canvass.notice_is_due()) replica_.canvass.post_notice(testify());
   if (!replica_.join_epoch) replica_.canvass.introduce(replica_.self);
+  replica_.disk.set_unwitnessed(replica_.session &&
+                                replica_.session->is_long_silent(replica_.settings.touch_interval));
   replica_.disk.advance();
   replica_.crash_trial.on_saved(replica_.disk.saved().position.batch);
   if (replica_.session) replica_.session->note_saved(replica_.disk.saved().position);
@@ -84,6 +86,9 @@ void Node::change_role() {
   std::optional<RoleName> successor = role_->successor();
   if (!successor) return;
   note_history();
+  std::unique_ptr<Role> before_join = std::exchange(
+      before_join_,
+      *successor == RoleName::kBackup && role_->may_resume() ? std::move(role_) : nullptr);
   role_.reset();
   replica_.input_queue.part_at(replica_.clocks.now);
   replica_.outflow.gate() = {};
@@ -93,7 +98,10 @@ void Node::change_role() {
   replica_.health.on_partner_gone();
   switch (*successor) {
     case RoleName::kSpare:
-      role_ = std::make_unique<Spare>(replica_);
+      role_ =
+          std::exchange(replica_.guest_has_never_run, false) && before_join && before_join->resume()
+              ? std::move(before_join)
+              : std::make_unique<Spare>(replica_);
       break;
     case RoleName::kStandby:
       role_ = std::make_unique<Standby>(replica_);
@@ -182,7 +190,8 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
   const bool is_allowed =
       now.obstacle == Obstacle::kBackupOnTrial ||
       now.obstacle == Obstacle::kPrimaryWithoutArbiter || now.obstacle == Obstacle::kDiskStruck ||
-      now.obstacle == Obstacle::kReplicaWithoutStorage || now.obstacle == Obstacle::kUnlikeSettings;
+      now.obstacle == Obstacle::kReplicaWithoutStorage ||
+      now.obstacle == Obstacle::kUnlikeSettings || now.obstacle == Obstacle::kCertificateExpired;
   if (is_allowed && replica_.has_unlike_partner && !confirmed)
     return note_on(Obstacle::kUnlikeSettings);
   if (now.is_protected || is_allowed) {
@@ -238,7 +247,7 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
     if (!packet) return replica_.egress.answer_ping(frame->source, ingress_.echo_reply());
     replica_.health.gateway_probe.on_client_packet({frame->source, packet->segment.source});
     if (is_shared && packet->segment.is_datagram() &&
-        !replica_.health.shared_mac.takes_datagram(waited))
+        !replica_.health.shared_mac.takes_datagram(packet->segment, waited))
       return;
     has_backlog_ = waited > tuning::kMergeInputAt || (has_backlog_ && !wants_frames());
     if (!wants_frames()) [[unlikely]]
@@ -253,7 +262,8 @@ void Node::on_mount_packet(const wire::Packet& packet) {
   if (packet.segment.destination != replica_.settings.service_address) return;
   // Any hop but zeros, which would pass for a connection that the guest has dialled.
   const wire::MacAddress& hop = wire::kBroadcastMac;
-  if (wants_frames()) return role_->on_packet(hop, packet, {});
+  if (wire::is_sign_of_life(packet.segment) || wants_frames())
+    return role_->on_packet(hop, packet, {});
   replica_.input_queue.push(hop, packet.bytes, replica_.clocks.now);
 }
 
@@ -313,6 +323,10 @@ void Node::on_message(Bytes bytes) {
     const auto packet = wire::parse_packet(relay->packet);
     if (replica_.settings.shared_mac && packet && packet->segment.is_datagram()) return;
     replica_.input_queue.push(relay->next_hop, relay->packet, replica_.clocks.now);
+    return;
+  }
+  if (const auto* told = message ? std::get_if<Convictions>(&message->body) : nullptr) {
+    for (const Conviction& each : told->convictions) replica_.crash_trial.offenders().add(each);
     return;
   }
   if (message && std::holds_alternative<Knock>(message->body)) return;
@@ -449,7 +463,7 @@ Status Node::status() const {
     status.note = "The server has died. Clients wait while its last input is tried again.";
   }
   if (status.serving && status.obstacle == Obstacle::kNone &&
-      replica_.crash_trial.keeps_convicting()) {
+      replica_.crash_trial.offenders().keep_coming()) {
     status.note =
         "Requests keep crashing the server, so their clients are reset, and then barred. If sound "
         "requests do that, its state is spoilt: `abreast restart` starts it anew on its files.";

@@ -139,6 +139,7 @@ class Node {
 
   Replica replica_;
   std::unique_ptr<Role> role_;
+  std::unique_ptr<Role> before_join_;  // see Role::may_resume()
   const Terms terms_ = terms_of(replica_.settings);
   Time due_ = Time::max();  // the next round
   Obstacle logged_obstacle_ = Obstacle::kNone;

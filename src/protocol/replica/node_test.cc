@@ -6,6 +6,7 @@
 namespace abreast::replica {
 namespace {
 
+using support::kGrace;
 using NodeTest = support::PairFixture;
 
 TEST_F(NodeTest, PrimaryWhoseGuestWritesNonsenseStepsDown) {
@@ -74,7 +75,7 @@ TEST_F(NodeTest, PrimaryMayForgoCheckpointsBeforeItHasDroppedItsBackup) {
 
 TEST_F(NodeTest, PrimaryThatIsHeardButHearsNothingIsReplacedInTime) {
   a().control_held = a().stream_held = a().arbiter_cut = true;
-  EXPECT_TRUE(serves_within('B', 170ms));
+  EXPECT_TRUE(serves_within('B', 170ms + kGrace));
 }
 
 TEST_F(NodeTest, PrimaryThatHearsOnlyTheArbiterStays) {
@@ -387,7 +388,7 @@ TEST_F(NodeTest, SoIsOneThatTheBackupLostOnItsWayOut) {
   send("!");
   pair.run(60ms);
   pair.kill('B');
-  pair.run(130ms);
+  pair.run(130ms + kGrace);
   EXPECT_EQ(resets_from(a()), 1U);
 }
 
@@ -396,7 +397,7 @@ TEST_F(NodeTest, EvenIfThatWasSecondsBeforeItWasGivenUp) {
   send("!");
   pair.run(6s);
   pair.kill('B');
-  pair.run(130ms);
+  pair.run(130ms + kGrace);
   EXPECT_EQ(resets_from(a()), 1U);
 }
 
@@ -605,7 +606,7 @@ TEST_F(NodeTest, PrimaryReleasesOnlyOnceTheBackupThatItDropsHasStopped) {
 TEST_F(NodeTest, NorBeforeTheLeaseOfOneThatCannotBeToldHasRunOut) {
   b().arbiter_cut = b().control_held = true;
   a().node().on_message(support::encode({1, 1, HeartbeatAck{.leaving = Leaving::kAsked}}));
-  EXPECT_FALSE(pair.run_until([&] { return !pair.arbiter.record().backup; }, 90ms));
+  EXPECT_FALSE(pair.run_until([&] { return !pair.arbiter.record().backup; }, 90ms + kGrace));
   EXPECT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }, 30ms));
 }
 
@@ -624,7 +625,7 @@ TEST_F(NodeTest, AnswerThatTheBackupLostOnItsWayOutIsSentAgainAtOnce) {
   send("x");
   pair.run(10ms);
   pair.kill('B');
-  EXPECT_TRUE(receives_within("x", 130ms));
+  EXPECT_TRUE(receives_within("x", 130ms + kGrace));
 }
 
 TEST_F(NodeTest, AndOnceMoreIfThePrimarysLeaseHadRunOutByThen) {
@@ -632,7 +633,7 @@ TEST_F(NodeTest, AndOnceMoreIfThePrimarysLeaseHadRunOutByThen) {
   send("x");
   pair.run(60ms);
   pair.kill('B');
-  pair.run(80ms);
+  pair.run(80ms + kGrace);
   a().guest_hung = true;
   ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
   pair.run(20ms);

@@ -14,16 +14,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServiceDescription, machine, secret, fingerpr
 constexpr size_t kMaxTimedCheckpoints = 1024;
 
 constexpr const char* kIsArchive = "is_archive";
+constexpr const char* kIsUnwitnessed = "is_unwitnessed";
 
 std::string encode_description(const ServiceDescription& service) {
   nlohmann::json json = service;
   if (service.is_archive) json[kIsArchive] = true;
+  if (service.is_unwitnessed) json[kIsUnwitnessed] = true;
   return json_text(json);
 }
 
 std::optional<ServiceDescription> decode_description(const std::string& text) {
   std::optional<ServiceDescription> service = parse_json<ServiceDescription>(text);
-  if (service) service->is_archive = nlohmann::json::parse(text).contains(kIsArchive);
+  if (!service) return std::nullopt;
+  const nlohmann::json json = nlohmann::json::parse(text);
+  service->is_archive = json.contains(kIsArchive);
+  service->is_unwitnessed = json.contains(kIsUnwitnessed);
   return service;
 }
 
@@ -75,9 +80,11 @@ store::Manifest OwnDisk::make_manifest(const Record& record, const Cut& cut,
                            .replaces_table = last_ticket_ == first_ticket_,
                            .is_left_out = cut.may_be_dying != 0};
   const auto event = history_.empty() ? std::nullopt : std::optional(history_.back());
-  if (std::exchange(last_event_, event) != event || manifest.replaces_table) {
-    manifest.description = encode_description(
-        {settings_.name, secret_, environment_.guest_fingerprint(), settings_.mode, history_});
+  const bool witness_changed = std::exchange(was_unwitnessed_, is_unwitnessed_) != is_unwitnessed_;
+  if (std::exchange(last_event_, event) != event || witness_changed || manifest.replaces_table) {
+    manifest.description =
+        encode_description({settings_.name, secret_, environment_.guest_fingerprint(),
+                            settings_.mode, history_, false, is_unwitnessed_});
   }
   for (const lockstep::Offset& each : offsets)
     manifest.rows.push_back({each.tuple.packed(), each.incarnation, each.guest_minus_wire});

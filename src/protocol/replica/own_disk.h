@@ -21,6 +21,8 @@ struct ServiceDescription {
   History history;
   // `abreast restore` has put it there. Clients may know a later state, so it can only be revived.
   bool is_archive = false;
+  // The arbiter was not hearing how far this disk had come, so it can't show that any is missing.
+  bool is_unwitnessed = false;
 };
 std::string encode_description(const ServiceDescription& service);
 std::optional<ServiceDescription> decode_description(const std::string& text);
@@ -52,6 +54,8 @@ class OwnDisk {
   void on_given();
   // Whether output waits for this disk.
   void set_awaited(bool is_awaited);
+  // For the checkpoints that are described from now on: see ServiceDescription.
+  void set_unwitnessed(bool is_unwitnessed) { is_unwitnessed_ = is_unwitnessed; }
   void advance();
 
   // A recovery tries to load the checkpoint, or finds that it can't. Each try may take a new guest.
@@ -88,6 +92,8 @@ class OwnDisk {
   std::deque<store::Manifest> aside_;              // bounded by the checkpoints in flight
   std::optional<uint64_t> told_ticket_;            // the last, unless that is left out
   bool is_awaited_ = false;
+  bool is_unwitnessed_ = false;
+  bool was_unwitnessed_ = false;  // by the last description
   Saved saved_{.state = settings_.stores ? DiskHealth::kCatchingUp : DiskHealth::kNone};
   uint64_t written_bytes_ = 0;
   Mean usual_bytes_per_second_{tuning::kUsualLoadAveragingTime};

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/replica/role.h"
+#include "protocol/store/store.h"
 #include "support/scripted_pair.h"
 
 namespace abreast::replica {
@@ -15,15 +16,18 @@ class DiskThatSyncs : public testing::Test {
     for (int count = 0; count < 100; ++count) save(4096, 10ms);
   }
 
+  void wait_for(Duration time) {
+    for (const Time end = replica.clocks.now + time; replica.clocks.now < end;) {
+      replica.clocks.awake = replica.clocks.now += 1ms;
+      replica.disk.advance();
+    }
+  }
   // Its health just before the sync ends.
   DiskHealth save(uint64_t bytes, Duration sync_takes) {
     replica.disk.describe({}, {.batch = ++batch}, guest);
     replica.disk.on_given();
     machine.stored.written_bytes += bytes;
-    for (const Time end = replica.clocks.now + sync_takes; replica.clocks.now < end;) {
-      replica.clocks.awake = replica.clocks.now += 1ms;
-      replica.disk.advance();
-    }
+    wait_for(sync_takes);
     machine.stored.saved_ticket = machine.stored.saved.batch = batch;
     return replica.disk.saved().state;
   }
@@ -43,11 +47,22 @@ class DiskThatSyncs : public testing::Test {
 TEST_F(DiskThatSyncs, IsSlowIfALittleTakesLong) { EXPECT_EQ(save(4096, 650ms), DiskHealth::kSlow); }
 
 TEST_F(DiskThatSyncs, ButNotIfItHasMuchToWrite) {
-  EXPECT_EQ(save(200 << 20, 1100ms), DiskHealth::kLate);
+  EXPECT_EQ(save(200 << 20, 800ms), DiskHealth::kLate);
+}
+
+TEST_F(DiskThatSyncs, NorIfItTakesAGibAt25MibASecond) {  // bug 227
+  const uint64_t part = store::Tuning{}.max_unsynced_bytes;
+  replica.disk.describe({}, {.batch = ++batch}, guest);
+  replica.disk.on_given();
+  // The store tells of each part once that is synced. The first has the disk's cache to itself.
+  for (uint64_t done = 0; done < 1 << 30; done += part, machine.stored.written_bytes += part) {
+    wait_for(1000ms * part / ((done == 0 ? 30 : 25) << 20));
+    ASSERT_NE(replica.disk.saved().state, DiskHealth::kSlow) << done;
+  }
 }
 
 TEST_F(DiskThatSyncs, UnlessClientsWouldWaitForTooLong) {
-  EXPECT_EQ(save(1 << 30, 1400ms), DiskHealth::kSlow);
+  EXPECT_EQ(save(1 << 30, 900ms), DiskHealth::kSlow);
 }
 
 TEST_F(DiskThatSyncs, GainsNothingByAWriteThatIsLongOver) {

@@ -38,6 +38,11 @@ void Peer::on_ack(const HeartbeatAck& ack) {
   bool in_time = clocks_.now - sent + 2 * settings_.heartbeat < settings_.longest_timeout();
   // Heartbeats that have waited through a pause of the backup's were in no queue.
   if (own_forbearance_ > timeout() && unheard_for() > timeout()) woke_at_ = clocks_.now;
+  // A shorter gap may be a sudden queue. But only after a pause do the late acks all come at once.
+  if (own_forbearance_ > timeout() && is_overdue()) {
+    queueing_before_burst_ = queueing();
+    burst_ends_at_ = clocks_.now + settings_.heartbeat;
+  }
   if (in_time) heard_at_ = clocks_.awake;
   acked_at_ = in_time ? clocks_.now : Time::min();
   if (sent >= woke_at_) round_trip_.add(clocks_.now - sent);
@@ -93,7 +98,8 @@ Time Peer::beat(uint64_t checkpoint, Heartbeat news, Time grant_until) {
   }
   if (member_) {
     // Or a backup whose acks are being lost would take over, just because the primary is patient.
-    const Duration forborne = std::max(own_forbearance_ - timeout, Duration{});
+    const Duration forborne =
+        std::max(own_forbearance_ - std::max(timeout, settings_.least_patience()), Duration{});
     const Duration unheard = std::clamp<Duration>(unheard_for() - forborne, 0s, 1min);
     news.sent_ns = now.time_since_epoch().count();
     news.unheard_ms = static_cast<uint16_t>(unheard / 1ms);

@@ -53,6 +53,10 @@ class Peer {
   Time lease_until() const { return lease_until_; }
   const HeartbeatAck& last_ack() const { return last_ack_; }
   const RoundTrip& round_trip() const { return round_trip_; }
+  // The round trip's, once the acks that may have waited through a pause have all come.
+  Duration queueing() const {
+    return clocks_.now < burst_ends_at_ ? queueing_before_burst_ : round_trip_.queueing();
+  }
   // A queue that has only just built up shows here first, by the heartbeats that are still in it.
   Duration latest_queueing() const;
   Duration unheard_for() const { return clocks_.awake - heard_at_; }
@@ -88,6 +92,8 @@ class Peer {
   Time acked_at_ = Time::min();
   Time woke_at_ = Time::min();        // from a silence that only forbearance let pass
   Time answered_beat_ = Time::min();  // when that heartbeat was sent
+  Time burst_ends_at_ = Time::min();
+  Duration queueing_before_burst_{};
   Time granted_since_{};
   Time granted_until_ = Time::min();
   std::optional<Time> revoked_at_ = Time::min();  // nothing while heartbeats grant a lease

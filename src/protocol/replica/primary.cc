@@ -85,6 +85,7 @@ Time Primary::advance() {
   if (may_checkpoint) next = std::min(next, keep_checkpoints());
   if (!deploy_.holds_guest()) issue_input(may_checkpoint);
   if (replica_.crash_trial.is_under_way()) try_next_suspect();
+  if (checkpointer_) tell_of_convictions();
   if (checkpointer_ && !replica_.outflow.discards()) copy_table_ahead();
   if (takes_input()) {
     took_input_at_ = clocks.now;
@@ -124,6 +125,7 @@ Time Primary::send_heartbeat() {
        .throttles_feed = controller_.throttles_feed(),
        .join_still_ms = checkpointer_ ? checkpointer_->join_still_ms() : uint16_t{0},
        .guest_is_at_work = controller_.guest_off_work_for() < tuning::kAveragingTime,
+       .sound_batch = runaway_guard_.sound_batch(),
        .gateway = replica_.health.gateway_probe.news(
            peer_->latest_queueing(), peer_->round_trip().queueing() >= tuning::kCongestedAt),
        .delivery = {.detoured_frames_left = peer_->detoured_frames_left(),
@@ -159,8 +161,11 @@ void Primary::issue_input(bool may_cut) {
   // The output of any batch after a joiner's first cut is the joiner's to release.
   const bool can_resend = has_lease && (!has_cut() || peer_->has_taken_lease());
   if (owed_batch_ && (can_resend || needs_no_lease)) {
-    if ((*owed_batch_ & wire::Batch::kResend) != 0 && !founding_)
+    if ((*owed_batch_ & wire::Batch::kResend) != 0 && !founding_) {
       replica_.recent_resets.repeat_from(released_at_);
+      for (const UnsavedPacket& each : replica_.crash_trial.reminders())
+        replica_.input_queue.push(each.next_hop, each.bytes, replica_.clocks.now);
+    }
     issue_batch(*owed_batch_ |
                 (std::exchange(knows_table_, true) ? wire::Batch::kTableIsKnown : 0));
     resend_batch_ = guest_.last_fed();
@@ -291,7 +296,8 @@ void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& pa
   if (switchover_phase_ == SwitchoverPhase::kDemoted) [[unlikely]] {
     return peer_->send(0, Relay{next_hop, packet.bytes});
   }
-  if (packet.segment.dials() && replica_.crash_trial.bars(packet.segment.source)) return;
+  if (packet.segment.dials() && replica_.crash_trial.offenders().bars(packet.segment.source))
+    return;
   rto_recovery_.on_segment(packet.segment, replica_.clocks.now, waited);
   watch_packet(packet.segment);
   batcher_.add(next_hop, packet, waited, controller_.has_backlog());
@@ -319,6 +325,7 @@ void Primary::issue_batch(uint8_t flags, Batcher::Brings brings) {
 }
 
 void Primary::start_checkpointer(Checkpointer::Start start) {
+  told_convictions_ = 0;
   checkpointer_.emplace(replica_.environment, guest_, replica_.clocks, replica_.settings, batcher_,
                         *peer_, controller_, counts_, start);
   stream_.emplace(*peer_, replica_.clocks, checkpointer_->last_cut(),
@@ -365,12 +372,17 @@ void Primary::on_guest_output(const Output& output) {
   bool is_resent = guest_.consumed() + 1 == resend_batch_ && !replica_.outflow.discards();
   if (is_resent && !replica_.egress.may_release() && !owed_batch_)
     owed_batch_ = wire::Batch::kResend;
+  if (!has_listened_ && (output.report.is_datagram() ||
+                         (output.report.has(wire::kSyn) && !output.report.has(wire::kAck))))
+    way_back_ends_at_ = Time::min();
   replica_.recent_resets.note(output.report, replica_.clocks.now);
   if (replica_.crash_trial.is_under_way()) replica_.crash_trial.on_output(output.report);
   if (before_our_time && output.report.kind != lockstep::Report::Kind::kClosed) return;
   if (!output.payload.empty() &&
-      std::exchange(answered_, output.report.tuple) != output.report.tuple)
+      std::exchange(answered_, output.report.tuple) != output.report.tuple) {
     ++answers_;
+    runaway_guard_.on_answer();
+  }
   replica_.outflow.gate().cover(guest_.consumed() + 1 + output.report.batches_ahead);
   Time timed_from = replica_.outflow.discards() ? Time{} : replica_.clocks.now;
   const uint64_t fresh = comparator_.fresh_segments();
@@ -404,6 +416,7 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   foresee_crash(consumed.handles_fault != 0);
   if (input_log_.is_on()) log_batch(consumed);
   suspicion_.on_guest_consumed(consumed);
+  if (consumed.setbacks != 0) replica_.answer_guard.on_own_setback();
   runaway_guard_.primary_consumed(consumed, batcher_.guest_resumed_at());
   if (consumed.batch >= last_cut_.batch) runaway_guard_.set_twin_rests(twin_rests());
   batcher_.primary_consumed(consumed.batch, controller_.longest_guest_lag());
@@ -418,6 +431,8 @@ void Primary::on_guest_parked() {
   std::optional<Cut> cut = checkpointer_ ? checkpointer_->capture(describe) : std::nullopt;
   if (!cut) return guest_.resume();
   cut->may_be_dying = last_cut_.may_be_dying;
+  cut->is_in_doubt = runaway_guard_.sound_batch() < cut->batch;
+  cut->digests = replica_.environment.guest_digests();
   cut->release = replica_.environment.guest_release().id;
   bool first = checkpointer_->last_cut() == 1;
   if (first) {

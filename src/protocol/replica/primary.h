@@ -40,7 +40,10 @@ class Primary : public Role {
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   void on_testimony(const Testimony& testimony) override;
-  void testify(Testimony& own) const override { own.has_joiner = peer_ && is_pairing(); }
+  void testify(Testimony& own) const override {
+    own.has_joiner = peer_ && is_pairing();
+    own.is_deaf = !is_listening_;
+  }
   bool prepare_to_revive() override;
   bool request_checkpoint(Overwrite overwrite) override;
   bool give(const wire::Order& order) override;
@@ -110,6 +113,7 @@ class Primary : public Role {
   void log_batch(const wire::Consumed& consumed);
   bool output_leaves_by_log() const;
   void try_next_suspect();
+  void tell_of_convictions();
   void hand_on(const CrashTrial& trial);
   void foresee_crash(bool handles_fault);
   // For how long output has waited for the disks, since they last got any further.
@@ -158,6 +162,12 @@ class Primary : public Role {
     return is_pairing() ? checkpoint::Throttle::kNone : controller_.resync_throttle();
   }
   bool started() const { return guest_.consumed() >= first_batch_; }
+  // A server that was started anew may yet fail to, and the disks have the old one until a
+  // checkpoint replaces that. One that dials, or takes very long, may be waiting for its output to
+  // leave.
+  bool keeps_way_back() const {
+    return !has_listened_ && first_epoch_ != 0 && replica_.clocks.now < way_back_ends_at_;
+  }
   bool serving() const { return replica_.egress.may_release() && started() && has_listened_; }
 
   // Health, in primary_health.cc.
@@ -231,6 +241,7 @@ class Primary : public Role {
   bool is_listening_ = false;
   bool handles_fault_ = false;
   bool has_handed_on_trial_ = false;
+  uint64_t told_convictions_ = 0;
   Time listened_at_ = Time::min();  // by the awake clock
   Time may_save_at_ = Time::min();
   Cut last_cut_;  // of either kind
@@ -240,6 +251,8 @@ class Primary : public Role {
   const uint64_t first_batch_;
   bool founding_;
   bool has_listened_;
+  static constexpr Duration kServerListensWithin = 20s;
+  Time way_back_ends_at_ = replica_.clocks.now + kServerListensWithin;
   bool knows_table_;  // or the guest has been asked to report every connection
   wire::FileAnswer file_answer_;
   bool has_new_answer_ = false;  // which no batch has had yet

@@ -110,7 +110,7 @@ void Primary::go_alone_if_due() {
   rests_until_ = replica_.clocks.now + tuning::kRestAfterFailedPairing;
   if (has_cut() && checkpointer_->last_confirmed() == 0)
     peer_->lose("its first checkpoint came too late");
-  session_.swap(std::move(next));
+  replica_.swap_partner_out(std::move(next));
 }
 
 bool Primary::lets_joiner_cut() const {
@@ -197,7 +197,7 @@ void Primary::keep_backup() {
   if (replica_.has_warm_spare) triage_.on_trying_without(session_.record().backup->name);
   const bool backup_is_sick = controller_.backup_must_go() == Cause::kBackup ||
                               (peer_ && peer_->last_ack().leaving != Leaving::kNo);
-  session_.swap(replica_.eviction(*fault, waited, backup_is_sick));
+  replica_.swap_partner_out(replica_.eviction(*fault, waited, backup_is_sick));
 }
 
 void Primary::repair_rollback() {
@@ -253,7 +253,7 @@ std::optional<std::string> Primary::peer_fault() const {
 }
 
 bool Primary::accepts_link() const {
-  if (deploy_.holds_guest()) return false;
+  if (deploy_.holds_guest() || keeps_way_back()) return false;
   // A new service's resync would stand still until its first checkpoint was on the disk.
   if (session_.record().disks.empty() && replica_.disk.saved().state == DiskHealth::kCatchingUp)
     return false;
@@ -322,6 +322,7 @@ bool Primary::wants_switchover() const {
 }
 
 bool Primary::may_switch_over() const {
+  if (replica_.crash_trial.is_under_way()) return false;  // the successor would begin it anew
   if (!wants_switchover() || !is_in_step()) return false;
   if (owed_batch_) return false;  // no batch may follow the last cut
   if (deploy_.is_under_way()) return false;

@@ -93,7 +93,7 @@ void Primary::on_release_answer(const ReleaseAnswer& answer) {
   if (deploy_.stage != Stage::kPreparingBackup || answer.release != deploy_.order.release.id)
     return;
   if (answer.failure.empty()) return cut_for_deploy();
-  give_up_deploy("The backup cannot run the new build. " + answer.failure);
+  give_up_deploy("The backup is not ready for the new build. " + answer.failure);
 }
 
 // The backup installs one that is requested, so no miscompare is left to wait for the next.

@@ -11,12 +11,18 @@ namespace abreast::replica {
 constexpr Duration kNotServingOnceStuckFor = 2s;
 
 void Primary::bear_pauses() {
-  if (peer_) peer_->bear_at_least(triage_.shared_forbearance(), triage_.primarys_forbearance());
+  if (!peer_) return;
+  // A joiner has no place to lose, and one that is so late is probably behind a queue.
+  const Duration hiccup =
+      session_.record().backup ? replica_.settings.least_patience() : Duration{};
+  peer_->bear_at_least(triage_.shared_forbearance(),
+                       std::max(triage_.primarys_forbearance(), hiccup));
 }
 
 void Primary::examine() {
   const Clocks& clocks = replica_.clocks;
   triage_.examine_primary(symptoms());
+  replica_.health.cross_check.follow_bounces(replica_.egress.has_lease());
   if (session_.record().backup && peer_) vouch_for_itself();
   backups_parting_.advance(
       peer_ && peer_->last_ack().leaving != Leaving::kNo &&
@@ -41,7 +47,8 @@ Time Primary::probe_paths() {
       replica_.health.cross_check.ping_partner(triage_.in_touch_at());
   }
   if (controller_.congested()) replica_.health.echo_probe.excuse_backup();
-  runaway_guard_.advance(replica_.environment.guest_faults(), controller_.guest_off_work_for());
+  runaway_guard_.advance(replica_.environment.guest_faults(), controller_.guest_off_work_for(),
+                         controller_.guest_has_processor());
   if (dial_back_) dial_back_->advance(replica_.environment, clocks.now, replica_.last_request_id);
   return checkpointer_ ? probe_delivery() : Time::max();
 }
@@ -77,8 +84,7 @@ void Primary::vouch_for_itself() {
   const Time now = replica_.clocks.now;
   const bool proof_stands =
       std::exchange(backup_was_silent_, peer_->is_silent()) && is_proven_well_;
-  const bool is_due =
-      now > peer_->lease_until() && now < peer_->lease_until() + tuning::kSickReplicaWaits;
+  const bool is_due = now > peer_->lease_until() && now < peer_->lease_until() + kLongestSelfDoubt;
   is_proven_well_ = is_due && (proof_stands || (triage_.is_well() && is_not_the_one_to_lose_ip()));
   if (is_proven_well_) replica_.health.cross_check.vouch();
 }
@@ -206,12 +212,13 @@ Readings Primary::readings() const {
   readings.cut_awaits_guest = checkpointer_->is_parking();
   readings.captures = checkpointer_->is_capturing();
   readings.round_trip = peer_->round_trip().recent();
-  readings.queueing = peer_->round_trip().queueing();
+  readings.queueing = peer_->queueing();
   readings.lease_has_lapsed = peer_->lease_until() < clocks.now;
   readings.drop_has_begun = backups_tenure_ == Tenure::kEnding;
   readings.backup_detours = replica_.outflow.discards() && ack.detours != 0 &&
                             (forces_detour(ack.obstacle) || delivery_probe_.doubts_backup() ||
                              replica_.health.path_probe.has_found_a_break());
+  readings.backup_suspects_primary = suspicion_.is_voiced() && !peer_->is_silent();
   readings.backup_installs = ack.installs != 0;
   readings.backup_stutters = replica_.outflow.discards() && triage_.partner_stutters();
   readings.backup_only_waits =
@@ -283,9 +290,13 @@ Obstacle Primary::own_obstacle() const {
   // Too little for an alarm. But a takeover may well fail, and clients depend on the primary's
   // path.
   if (delivery_probe_.backup_has_failed_a_client()) return Obstacle::kBackupUntested;
-  if (session_.is_out_of_touch(replica_.settings.touch_interval))
+  if (session_.is_unreliable(replica_.settings.touch_interval))
     return Obstacle::kPrimaryWithoutArbiter;
-  return controller_.backup_is_on_trial() ? Obstacle::kBackupOnTrial : disks_obstacle();
+  if (controller_.backup_is_on_trial()) return Obstacle::kBackupOnTrial;
+  const Obstacle disks = disks_obstacle();
+  const bool has_expired = replica_.environment.certificate_has_expired() ||
+                           (peer_ && peer_->last_ack().certificate_has_expired != 0);
+  return has_expired && disks == Obstacle::kNone ? Obstacle::kCertificateExpired : disks;
 }
 
 Obstacle Primary::obstacle() const {

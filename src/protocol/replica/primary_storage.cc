@@ -11,7 +11,8 @@ void Primary::update_clearance() {
   const Record& record = session_.record();
   OutputGate& gate = replica_.outflow.gate();
   disks_.on_own(replica_.disk.saved());
-  disks_.update(record, !session_.swapping(), last_cut_.batch);
+  disks_.update(record, !session_.swapping(), last_cut_.batch, session_.noted_batch());
+  session_.note_partners_saved(disks_.partner(), disks_.partners_position());
   if (peer_ && peer_->last_ack().leaving == Leaving::kAsked) disks_.on_partner_leaving();
   disks_.clear_by_log(input_log_.synced_through());
   replica_.disk.set_awaited(disks_.awaits_own());
@@ -37,9 +38,12 @@ void Primary::meet_partners_disk() {
 void Primary::keep_disks() {
   update_clearance();
   change_disks();
+  // Nothing leaves beside a standby, and the two judge each other by the pace of their writes.
+  if (!session_.record().standby)
+    session_.hasten_notice(deploy_.is_under_way() ? UINT64_MAX : replica_.outflow.gate().covered());
   if (!may_replace_for_disk()) return;
   replica_.replaced_for_disk_at = replica_.clocks.now;
-  is_replacing_backup_ = disks_.partners_absence().has_value();
+  is_replacing_backup_ = !disks_.own_absence();
   if (is_replacing_backup_) return;
   replica_.environment.log("This machine's disk doesn't count, so it makes way for the spare.");
   replica_.switchover.ask(replica_.clocks.now);
@@ -89,9 +93,10 @@ void Primary::change_disks() {
 
 // The spare's disk may be no better, so this is not tried often.
 bool Primary::may_replace_for_disk() const {
-  return disks_obstacle() == Obstacle::kDiskStruck &&
-         !(disks_.own_absence() && disks_.partners_absence()) &&
-         session_.record().disks.size() == 1 && is_in_step() &&
+  const bool one_is_struck = disks_obstacle() == Obstacle::kDiskStruck &&
+                             !(disks_.own_absence() && disks_.partners_absence()) &&
+                             session_.record().disks.size() == 1;
+  return (one_is_struck || disks_.needs_another_machine(session_.record())) && is_in_step() &&
          peer_->last_ack().spare == Warmth::kWarm && !replica_.switchover.under_way() &&
          replica_.clocks.now > replica_.replaced_for_disk_at + tuning::kReplaceForDiskEvery;
 }
@@ -156,7 +161,7 @@ Time Primary::next_save() const {
 // Until a joiner's first cut, checkpoints go to this machine's disk alone. A server that is still
 // filling its memory is spared the tracking, unless somebody waits.
 bool Primary::saves_alone() const {
-  return replica_.settings.stores && !has_cut() && started() &&
+  return replica_.settings.stores && !has_cut() && started() && !keeps_way_back() &&
          replica_.clocks.now >= may_save_at_ &&
          (has_listened_ || !replica_.outflow.gate().empty() || last_cut_.batch != 0);
 }
@@ -232,9 +237,17 @@ void Primary::try_next_suspect() {
   save_is_requested_ = true;  // the input log would put it off
 }
 
+void Primary::tell_of_convictions() {
+  const Offenders& offenders = replica_.crash_trial.offenders();
+  if (std::exchange(told_convictions_, offenders.added()) != offenders.added())
+    peer_->send(0, Convictions{offenders.convictions()});
+}
+
 // Or the client's repeat would crash one machine after another, each of which has a backup by then.
+// Even a twin that runs may hear of the death before it has had the fatal batch.
 void Primary::hand_on(const CrashTrial& trial) {
-  if (!peer_ || !has_cut() || (batcher_.mirroring() && !twin_rests() && !has_handed_on_trial_))
+  const bool twin_runs = batcher_.mirroring() && !twin_rests();
+  if (!peer_ || !has_cut() || (twin_runs && !trial.follows_crash() && !has_handed_on_trial_))
     return;
   const Buffer turns = trial.hand_on();
   if (std::exchange(has_handed_on_trial_, !turns.empty()) || !turns.empty())
@@ -279,6 +292,14 @@ void Primary::describe_disks(Status& status) const {
                 : !replica_.settings.stores && !session_.record().backup
                     ? "No answer can leave, since this machine has no storage, and the disk that "
                       "counts is gone. Start another machine."
+                : disks_.needs_another_machine(session_.record())
+                    ? "No answer can leave, since neither replica has storage, and the disk that "
+                      "counts is gone. Start its machine, or another that has storage. If that "
+                      "stays a spare, stop the backup."
+                : session_.record().disks.size() == 1 &&
+                        session_.silent_for() >= tuning::kNotServingOnceDisksTake
+                    ? "No answer can leave, since only one disk counts, and etcd is not confirming "
+                      "how far that has come."
                     : "Waiting for a checkpoint to reach the disks.";
 }
 

@@ -86,6 +86,7 @@ void Recovery::on_testimony(const Testimony& testimony) {
 }
 
 void Recovery::testify(Testimony& testimony) const {
+  testimony.is_hearsay = replica_.canvass.is_hearsay();
   if (!replica_.settings.stores || (found_ && found_->condition == Condition::kEmpty)) {
     testimony.cannot_revive = 0;
   } else if (!is_looking_at_disk() && (!has_checkpoint() || cannot_load())) {
@@ -312,13 +313,20 @@ std::optional<std::string> Recovery::reason_to_wait_for_bystanders() const {
         "a member of etcd that is silent may know that it went on. Bring back or replace that "
         "member";
   }
+  if (!silent && service().is_unwitnessed && record_.value().disks.size() > 1 &&
+      !latest_.value().arbiter_has_heard_of(stored_state())) {
+    silent =
+        "etcd was away as this one was last written, so nothing shows that it is whole. Bring back "
+        "that disk";
+  }
   if (!silent || is_revival() || has_waited_enough()) return std::nullopt;
   for (const auto& [name, address] : others()) {
-    // A disk that didn't count has lost nothing, so its machine's kept record is as good as a
-    // spare's.
-    if (record_.value().disk_of(name) == nullptr && members_.has_heard_enough(clocks_.now))
-      continue;
     const auto found = witnesses_.find(name);
+    // If its disk didn't count, a record that it has really kept is as good as a spare's.
+    const bool remembers = found != witnesses_.end() && !found->second.testimony.is_hearsay;
+    if (remembers && record_.value().disk_of(name) == nullptr &&
+        members_.has_heard_enough(clocks_.now))
+      continue;
     if (found != witnesses_.end() &&
         (found->second.testimony.stored || found->second.testimony.makes_way))
       continue;
@@ -364,14 +372,23 @@ void Recovery::on_loaded() {
 // The disk keeps the old state until it has a whole one of the new server's.
 void Recovery::claim_or_restart() {
   if (knows_later_record()) return fail("Another machine has gone on with the service.");
-  if (step_ != Step::kRestarting && (is_restart_ || is_restart_ordered())) {
+  const bool is_wanted = step_ != Step::kRestarting && (is_restart_ || is_restart_ordered());
+  const bool has_tried =
+      std::exchange(replica_.restart_tried_in, std::nullopt) == record_.value().epoch;
+  if (is_wanted && has_tried) {
+    replica_.environment.log("The server could not be started anew, so the old one goes on.");
+    is_restart_ = false;
+    gives_up_restart_ = true;
+  } else if (is_wanted) {
+    replica_.restart_tried_in = record_.value().epoch;
     is_restart_ = true;
     step_ = Step::kRestarting;
     note_ = "Starting the server anew on its files.";
     replica_.guest.reset();
     replica_.recent_resets = {};
     replica_.environment.hang_up();
-    return replica_.environment.start_guest_on_files();
+    if (!replica_.environment.start_guest_on_files()) fail("The new server cannot be loaded.");
+    return;
   }
   step_ = Step::kClaiming;
   claim();
@@ -391,7 +408,7 @@ Record Recovery::claimed() const {
   next.standby.reset();
   next.reason = is_revival() ? kRevivedReason : kRecoveredReason;
   if (is_restart_) next.reason = kRestartedReason;
-  next.restarts += is_restart_ ? 1 : 0;
+  next.restarts += is_restart_ || gives_up_restart_ ? 1 : 0;
   return next;
 }
 
@@ -426,6 +443,9 @@ bool Recovery::on_reply(const ArbiterReply& reply) {
     return true;
   if (reply.text == encode_record(claimed())) {
     win(reply.version);
+  } else if (!reply.text || reply.version < version_) {
+    fail(
+        "etcd no longer has the record that this machine was claiming, so all must be asked anew.");
   } else {
     fail("Another machine has gone on with the service.");
   }

@@ -128,6 +128,7 @@ class Recovery {
   Time load_moved_at_ = clocks_.awake;  // when those last changed, or nothing was to be loaded
   std::deque<uint64_t> claims_;         // the IDs of those requests
   bool is_restart_ = false;
+  bool gives_up_restart_ = false;  // which uses up the order all the same
 };
 
 }  // namespace abreast::replica

@@ -36,6 +36,7 @@ class ReplayLog {
   // came, and without the client's own repeats. Says how many segments that was.
   size_t replay_into(InputQueue& queue, Time now);
 
+  KeyedHasher hasher() const { return runs_.hash_function(); }
   size_t bytes() const { return log_.size(); }
 
  private:

@@ -66,6 +66,9 @@ struct Replica {
   bool has_caller() const { return clocks.now < asked_at + tuning::kCallerCountsFor; }
   // The record in which this replica has put its partner out. Output has `waited` that long.
   Record eviction(const std::string& reason, Duration waited, bool partner_is_sick) const;
+  // The gate of rule 25, which each swap that takes a partner out of the record passes. It asserts
+  // that the partner has had its turn to pair. If not, that becomes or stays the standby.
+  void swap_partner_out(Record next);
   // Of a record that has a standby: when the primary waits no longer even for a pair that may yet
   // form. Where nobody may go alone there is no hurry, and so no overtime.
   Time overtime_ends_at() const;
@@ -97,6 +100,7 @@ struct Replica {
   bool took_over_from_stuck_guest = false;      // likewise
   bool guest_fared_worse = false;               // likewise, by the twin's AnswerGuard
   bool was_left_out_on_trial = false;           // likewise
+  bool guest_has_never_run = false;             // likewise, of a joiner whose guest is sound
   InputQueue input_queue;
   uint64_t replayed_segments = 0;
   RecentResets recent_resets;
@@ -107,6 +111,7 @@ struct Replica {
   Summoner summoner{environment, clocks, last_request_id};
   Time join_failed_at = Time::min();
   uint64_t join_failed_in_epoch = 0;
+  uint64_t gate_refused_in_epoch = 0;
   Time asked_at = Time::min();                // for its testimony
   std::optional<RestartOrder> restart_order;  // the latest, which may be void
   bool leaving = false;                       // see Node::leave()
@@ -129,6 +134,8 @@ struct Replica {
     size_t outlived = 0;       // entries, in the latest
     bool has_crashed = false;  // likewise
   } replay_tries;
+  // The epoch in which this machine began to start the server anew, until that has loaded.
+  std::optional<uint64_t> restart_tried_in;
   Time replaced_for_disk_at = Time::min();
   Canvass canvass{environment, settings, clocks, last_request_id, session};
 };
@@ -199,6 +206,11 @@ class Role {
   virtual std::optional<Cause> cause_of_trial() const { return std::nullopt; }
   virtual void describe(Status& status) const = 0;
 
+  // A warm spare is kept while it joins. If that fails before any install, resume() has it go on
+  // with its guest and its copy, or returns false if the copy has grown old.
+  virtual bool may_resume() const { return false; }
+  virtual bool resume() { return false; }
+
   // The role that this one has asked to be replaced by. It then gets no more events.
   std::optional<RoleName> successor() const { return successor_; }
 
@@ -213,6 +225,7 @@ class Role {
     replica_.environment.log(why);
     successor_ = role;
   }
+  void stay() { successor_.reset(); }
 
   Replica& replica_;
 

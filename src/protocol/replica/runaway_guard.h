@@ -7,15 +7,20 @@
 // the backup doesn't run, so it has as many as the primary had at the last cut.
 //
 // The guest's time stands still meanwhile, so a thread that is merely busy may never be done. So
-// the hold has a deadline, for a backup that is dead or can't take over, and a guest may have as
-// many such threads as its twin has lately had.
+// a guest may have as many such threads as its twin has lately had. And the hold has a deadline,
+// for a backup that is dead or can't take over. But a deadline excuses nothing: the cut is then in
+// doubt, and AnswerGuard lets it overwrite the twin only once the thread is done.
 //
 // A long job ends at other moments in twins. So the primary's may take twice as long as its twin's
 // did, unless output differs. Afterwards the twin is overwritten, or a timer would begin the next
-// at other moments too.
+// at other moments too. That can't always be done, so the primary may also begin a job first. It
+// may then take twice as long as the twin's longest. In either case its cuts are not held, but in
+// doubt.
 //
 // Without a twin that runs, the only sign of a long request is that it goes on touching pages. A
-// held guest faults once for each, so no loop does that for ever.
+// held guest faults once for each, so no loop does that for ever. One that only computes is given
+// what time the bound on a stall leaves. Many share the cores, so they get longer while they go on
+// answering clients.
 #pragma once
 
 #include <vector>
@@ -61,11 +66,22 @@ class RunawayGuard {
   // Lets the guest finish the cut as it is, if there is no backup to take over, or that is too slow
   // to say how it fared, or has had its chance. Or if it is plainly at work.
   // `off_work_for` is the Controller's. A held guest gets no more input, so any backlog ends.
-  void advance(uint64_t guest_faults, Duration off_work_for);
+  void advance(uint64_t guest_faults, Duration off_work_for, bool has_processor = false);
+  // It has answered another client than the last.
+  void on_answer();
+  // The last that the guest finished with an excuse for each such thread. A later cut is in doubt.
+  uint64_t sound_batch() const { return sound_batch_; }
   // How long ago the guest last showed that it is getting on, without a twin to measure it by.
-  Duration idle_for() const { return std::min(clocks_.awake - worked_at_, off_work_for_); }
+  Duration idle_for() const {
+    return std::min(clocks_.awake - std::max(worked_at_, computed_at_), off_work_for_);
+  }
 
  private:
+  struct Allowance {
+    uint8_t runaway_threads = UINT8_MAX;
+    uint8_t deadlocks = UINT8_MAX;
+  };
+
   bool has_backup() const { return record_.backup.has_value(); }
   bool twin_runs() const { return settings_.mode == Mode::kLockstep && !twin_rests_; }
   void compare();
@@ -73,7 +89,10 @@ class RunawayGuard {
   uint8_t excused() const;
   uint8_t twins_most() const;
   bool expects_long_request() const { return clocks_.awake < expects_long_request_until_; }
-  void allow(uint8_t runaway_threads, uint8_t deadlocks = UINT8_MAX);
+  bool may_be_early_at_job() const;
+  // Both let the guest finish the cut with so many.
+  void excuse(Allowance allowance);
+  void allow(Allowance allowance);
 
   GuestPort& guest_;
   const Clocks& clocks_;
@@ -92,7 +111,11 @@ class RunawayGuard {
     Time excused_until{};
   };
   std::optional<LongJob> long_job_;  // which the twin has finished
-  uint64_t agreed_through_ = 0;      // 0 while the twin is about to be overwritten
+  Duration longest_job_{};
+  uint8_t most_at_job_ = 0;  // threads
+  Allowance excused_at_cut_;
+  uint64_t sound_batch_ = 0;
+  uint64_t agreed_through_ = 0;  // 0 while the twin is about to be overwritten
   Time consumed_at_{};
   Duration computed_for_{};  // on end, but for the time that the guest was parked
   Time needs_twin_until_ = Time::min();
@@ -101,6 +124,7 @@ class RunawayGuard {
   Time moved_at_{};  // when the guest last finished a batch, or was fed the cut
   Duration off_work_for_ = Duration::max();
   Time worked_at_{};
+  Time computed_at_{};
   uint64_t faults_ = 0;                // by then
   std::optional<Time> worse_since_;    // by the awake clock
   uint64_t cut_ = 0;                   // 0 once the guest has finished it

@@ -28,10 +28,12 @@ constexpr Duration kWarmSpareJoinsWithin = 500ms;
 // After a power cut, the other machine whose disk counted has read it, and has little to be sent.
 // A primary that has just come back may turn everyone away at first.
 constexpr Duration kOtherDiskJoinsWithin = 2s;
+constexpr Duration kCopyOutlastsJoinsFor = 10s;
 
 }  // namespace
 
-Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_request_id + 1) {
+// All but the guest's process, and the member that this machine is.
+static void give_up_place(Replica& replica) {
   replica.egress.silence();
   replica.egress.forget_clock();
   replica.health.gateway_probe.forget();
@@ -46,18 +48,43 @@ Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_r
   replica.recent_resets = {};
   replica.secret = {};
   replica.service_clock = {};
-  replica.self = {replica.settings.name, replica.settings.link_address,
-                  random_number(replica.environment), replica.settings.host};
   replica.disk.start_over();
   replica.deploy.output.clear();
   replica.follower.forget();
+}
+
+Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_request_id + 1) {
+  give_up_place(replica);
+  replica.self = {replica.settings.name, replica.settings.link_address,
+                  random_number(replica.environment), replica.settings.host};
   replica.environment.start_guest();
+}
+
+// Joins that keep failing may be the guest's fault, so in the end there is a new one.
+bool Spare::may_resume() const {
+  return replica_.clocks.now < copy_advanced_at_ + kCopyOutlastsJoinsFor;
+}
+
+bool Spare::resume() {
+  if (!may_resume()) return false;
+  give_up_place(replica_);
+  replica_.guest.emplace(replica_.environment, replica_.environment, replica_.secret,
+                         replica_.settings.max_connections);
+  stay();
+  first_request_id_ = replica_.last_request_id + 1;
+  arbiter_heard_at_ = replica_.clocks.awake;
+  read_at_ = Time::min();
+  record_.reset();
+  call_.reset();
+  return true;
 }
 
 Time Spare::advance() {
   Time now = replica_.clocks.now;
   if (call_ && now > call_->heard_at + std::max(kWelcomeWithin, checkpoint::kFeedSilenceLimit))
     on_link_down(call_->stage == Call::Stage::kFed ? "it was silent" : "it did not answer");
+  if (is_being_fed() && replica_.environment.certificate_has_expired())
+    on_link_down("this machine's certificate has expired, and so it could not join");
   const Duration read_every = this->read_every();
   summon_if_due();
   if (now >= read_at_ + read_every) read_record();
@@ -65,6 +92,7 @@ Time Spare::advance() {
     next_question_ = now + kAskForFeedEvery;
     replica_.environment.ask_machine(++replica_.last_request_id, call_->source->address);
   }
+  answer_release_offer();
   recover();
   if (replica_.health.triage.is_fit_to_join()) return read_at_ + read_every;
   // It goes on measuring, and a pause shows only in a round that comes late.
@@ -330,7 +358,12 @@ void Spare::on_link_down(const std::string& reason) {
 }
 
 bool Spare::on_message(const Message& message) {
-  if (!call_ || call_->stage == Call::Stage::kFed || !record_) return false;
+  if (!call_ || !record_) return false;
+  if (call_->stage == Call::Stage::kFed) {
+    const auto* offer = std::get_if<ReleaseOffer>(&message.body);
+    if (offer != nullptr) on_release_offer(*offer);
+    return offer != nullptr;
+  }
   // Where we dialled may be stale, and another service may be there now.
   if (const auto* offer = std::get_if<FeedOffer>(&message.body))
     return call_->source && offer->record.lineage == record_->lineage &&
@@ -371,6 +404,24 @@ bool Spare::takes_up_release(const Fingerprint& theirs, const std::string& sourc
   guest_is_overwritten_ = true;
   replica_.environment.log("This machine has taken up the service's release.");
   return true;
+}
+
+// The service still runs the present release, so neither a feed nor a join waits for this one.
+void Spare::on_release_offer(const ReleaseOffer& offer) {
+  call_.value().offered_release = offer.fingerprint.release.id;
+  release_wanted_in_ = 0;
+  offer.fingerprint.release.id == 0
+      ? replica_.follower.forget()
+      : replica_.follower.want(offer.fingerprint, record_.value().primary.address);
+}
+
+void Spare::answer_release_offer() {
+  if (!call_ || call_->offered_release == 0 || !replica_.follower.wants_any()) return;
+  const Work work = replica_.follower.progress();
+  if (work.state == Work::kUnderWay) return;
+  send_message(
+      replica_.environment,
+      {call_->epoch, 0, ReleaseAnswer{std::exchange(call_->offered_release, 0), work.failure}});
 }
 
 // In a new epoch it asks again at once, since its source may have died.

@@ -15,6 +15,11 @@ class Spare : public Role {
   explicit Spare(Replica& replica);
 
   Time advance() override;
+  // It drops those that it wants. A client whose repeat is dropped waits as long again.
+  bool wants_packets() override {
+    return !replica_.crash_trial.expects_return() || !replica_.input_queue.has_room();
+  }
+  bool awaits_probes() const override { return true; }
   void on_guest_output(const Output& output) override {
     if (RollForward* replay = recovery_.replay()) replay->on_guest_output(output);
   }
@@ -30,6 +35,8 @@ class Spare : public Role {
   void on_arbiter_reply(const ArbiterReply& reply) override;
   void on_testimony(const Testimony& testimony) override;
   void testify(Testimony& own) const override { recovery_.testify(own); }
+  bool may_resume() const override;
+  bool resume() override;
   bool may_end() const override { return true; }
   void describe(Status& status) const override;
 
@@ -42,7 +49,8 @@ class Spare : public Role {
     Time heard_at;
     Stage stage = Stage::kDialling;
     uint64_t epoch = 0;
-    bool summons = false;  // it is to the standby
+    bool summons = false;          // it is to the standby
+    uint64_t offered_release = 0;  // until that has been answered
   };
 
   Duration read_every();
@@ -61,6 +69,8 @@ class Spare : public Role {
   std::optional<std::string> obstacle_to_twin(const Fingerprint& theirs, Mode mode) const;
   bool takes_up_release(const Fingerprint& theirs, const std::string& source);
   bool awaits_release();
+  void on_release_offer(const ReleaseOffer& offer);
+  void answer_release_offer();
   bool starts_guest_like(const Fingerprint& theirs, Mode mode);
   Warmth warmth() const;
   void start_empty(const Record& record, int64_t version);

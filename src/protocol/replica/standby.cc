@@ -59,7 +59,8 @@ Time Standby::advance() {
   } else if (!session_.swapping()) {
     if (const auto reason = reason_to_claim()) {
       claim(*reason);
-    } else if ((primary_pauses() || (seeks_turn() && link_is_free())) && !replica_.leaving) {
+    } else if ((primary_pauses() || needs_repair() || (seeks_turn() && link_is_free())) &&
+               !replica_.leaving) {
       rejoin();
     }
   }
@@ -122,6 +123,13 @@ void Standby::claim(const std::string& reason) {
   session_.swap(std::move(next));
 }
 
+// Only a backup can have its primary restore the record, and that primary may have no other.
+bool Standby::needs_repair() const {
+  return replica_.settings.pause_when_alone &&
+         session_.trust() == ArbiterSession::Trust::kRolledBack &&
+         session_.found() == session_.record();
+}
+
 // It lives, and has had its window.
 bool Standby::primary_pauses() const {
   return replica_.settings.pause_when_alone && session_.record().standby && !session_.swapping() &&
@@ -130,7 +138,7 @@ bool Standby::primary_pauses() const {
 
 // A spare that lived would have paired with the primary by now, or summoned this replica. After a
 // claim it must first start a guest.
-bool Standby::seeks_turn() const {
+bool Standby::seeks_turn(Duration within) const {
   if (!would_claim() || replica_.settings.pause_when_alone) return false;
   const StandbyPlace& place = session_.record().standby.value();
   if (place.is_sick && !is_on_trial_) return false;
@@ -138,7 +146,7 @@ bool Standby::seeks_turn() const {
   const Duration spares_turn =
       place.is_sick ? tuning::kLeastTurn
                     : std::max(half_window, tuning::kLeastTurn) + kSummonsIsLateAfter;
-  return replica_.clocks.now > session_.epoch_began_at() + spares_turn;
+  return replica_.clocks.now + within > session_.epoch_began_at() + spares_turn;
 }
 
 bool Standby::link_is_free() const {
@@ -151,7 +159,9 @@ void Standby::ask_after_joiner() {
   if (!replica_.leaving) may_have_had_joiner_at_ = replica_.clocks.awake;
   const bool may_leave_only_copy =
       replica_.leaving && replica_.settings.pause_when_alone && !disk_counts();
-  if (!(seeks_turn() || may_leave_only_copy) || replica_.clocks.now < next_question_) return;
+  // In a short window it would otherwise give way before it knew that it could reach its primary.
+  const bool turn_is_near = seeks_turn(/*within=*/is_on_trial_ ? 0ms : kSummonsIsLateAfter);
+  if (!(turn_is_near || may_leave_only_copy) || replica_.clocks.now < next_question_) return;
   next_question_ =
       replica_.clocks.now + (replica_.leaving ? kAskAfterJoinerEvery : kAskForLinkEvery);
   replica_.environment.ask_machine(++replica_.last_request_id, session_.record().primary.address);
@@ -179,11 +189,11 @@ bool Standby::may_end() const {
 void Standby::rejoin() {
   if (!guest_is_at_rest()) return bring_guest_to_rest();
   if (call_ != Call::kNone ||
-      replica_.clocks.now < std::max(called_at_, replica_.join_failed_at) + kDialEvery)
+      replica_.clocks.now < std::max(dialled_at_, replica_.join_failed_at) + kDialEvery)
     return;
   call_ = Call::kDialled;
   link_free_since_.reset();
-  called_at_ = replica_.clocks.now;
+  called_at_ = dialled_at_ = replica_.clocks.now;
   replica_.environment.dial(session_.record().primary.address);
 }
 

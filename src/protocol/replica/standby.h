@@ -50,9 +50,10 @@ class Standby : public Role {
   bool would_claim() const;
   std::optional<std::string> reason_to_claim() const;
   void claim(const std::string& reason);
+  bool needs_repair() const;
   bool primary_pauses() const;
   bool gives_way() const;
-  bool seeks_turn() const;  // as the primary's joiner
+  bool seeks_turn(Duration within = {}) const;  // as the primary's joiner
   bool link_is_free() const;
   Duration patience() const;  // with its call
   void rejoin();
@@ -74,6 +75,7 @@ class Standby : public Role {
   const bool is_on_trial_;
   Call call_ = Call::kNone;
   Time called_at_ = Time::min();
+  Time dialled_at_ = Time::min();
   uint64_t summoned_in_epoch_ = 0;
   Time wrote_at_ = Time::min();
   Time wrote_before_at_ = Time::min();

@@ -188,6 +188,19 @@ TEST_F(StandbyBehindACutLink, ButKeepsNobodyWaitingIfItHearsNoMachine) {
   EXPECT_LT(stands_by_for(/*spare_calls=*/false), tuning::kPairingDeadline + 50ms);
 }
 
+TEST_F(StandbyTest, AStandbyGetsItsTurnAlsoInTheShortWindowOfALateVerdict) {
+  start(Warmth::kWarm);
+  b().frozen = a().arbiter_cut = true;
+  pair.run(750ms);
+  a().arbiter_cut = false;
+  ASSERT_TRUE(comes_to_stand_by("B"));
+  ASSERT_EQ(record().standby->window_ms, 400U);
+  pair.run(20ms);
+  b().frozen = false;
+  ASSERT_TRUE(pair.run_until([&] { return !record().standby; }));
+  EXPECT_TRUE(record().backup);
+}
+
 TEST_F(StandbyTest, APrimaryThatIsSlowForAMomentKeepsItsCopyWhileTheSpareWarms) {
   start(Warmth::kWarming);
   a().guest_hung = true;
@@ -196,6 +209,14 @@ TEST_F(StandbyTest, APrimaryThatIsSlowForAMomentKeepsItsCopyWhileTheSpareWarms) 
   pair.run(600ms);
   a().guest_hung = false;
   wait_for_answer();
+  EXPECT_EQ(b().status().released_alone_bytes, 0U);
+  EXPECT_EQ(record().epoch, 1U);
+}
+
+TEST_F(StandbyTest, AndOneThatIsSlowForLonger) {
+  start(Warmth::kWarming);
+  a().guest_hung = true;
+  EXPECT_LT(wait_for_answer(), 800ms);
   support::known_bug(415, [&] { EXPECT_EQ(b().status().released_alone_bytes, 0U); });
 }
 

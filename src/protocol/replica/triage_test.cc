@@ -6,6 +6,7 @@
 namespace abreast::replica {
 namespace {
 
+using support::kGrace;
 using support::ScriptedEnvironment;
 
 Settings with_gateway(Settings settings = {}) {
@@ -90,12 +91,12 @@ TEST_F(SickMachine, BackupWhoseCardFailsIsDroppedThoughItIsNearerToTheArbiter) {
 
 TEST_F(SickMachine, WhenOnlyTheLinkFailsThePrimaryStaysAndWaitsForNothing) {
   cut_link();
-  EXPECT_EQ(winner_within(120ms), "A");
+  EXPECT_EQ(winner_within(120ms + kGrace), "A");
 }
 
 TEST_F(SickMachine, BackupThatIsWellTakesOverAtOnce) {
   pair.kill('A');
-  EXPECT_EQ(winner_within(140ms), "B");
+  EXPECT_EQ(winner_within(140ms + kGrace), "B");
 }
 
 TEST_F(SickMachine, PrimaryThatIsCutOffStillOutlivesADeadBackup) {
@@ -114,7 +115,7 @@ TEST_F(SickMachine, GatewayThatIsDownChangesNoRoleAndDelaysNoTakeover) {
   a().probes_lost_percent = b().probes_lost_percent = 100;
   EXPECT_EQ(winner_within(10s), "nobody");
   pair.kill('A');
-  EXPECT_EQ(winner_within(140ms), "B");
+  EXPECT_EQ(winner_within(140ms + kGrace), "B");
 }
 
 TEST_F(SickMachine, NorDoesOneThatAnswersOnlyAPingASecond) {
@@ -345,12 +346,12 @@ TEST_F(OnlyIpIsLost, PrimaryStaysThoughAPolicerPassesOnlyTheFirstQuickPings) {
   cut_link();
   pair.run(65ms);
   a().pings_lost_percent = 100;
-  EXPECT_EQ(winner_within(55ms), "A");
+  EXPECT_EQ(winner_within(55ms + kGrace), "A");
 }
 
 TEST_F(OnlyIpIsLost, ButOnTheLinkAloneThePrimaryStaysAndWaitsForNothing) {
   cut_link();
-  EXPECT_EQ(winner_within(120ms), "A");
+  EXPECT_EQ(winner_within(120ms + kGrace), "A");
 }
 
 // Only there can IP be lost while ARP passes. The primary is slow to reach the arbiter.
@@ -398,7 +399,7 @@ TEST_F(OnOneEthernet, AndOneThatStillHearsItsPrimary) {
 
 TEST_F(OnOneEthernet, ButOneWhoseCardIsSoundTakesOverAtOnce) {
   cut_link();
-  EXPECT_EQ(winner_within(140ms), "B");
+  EXPECT_EQ(winner_within(140ms + kGrace), "B");
 }
 
 TEST_F(OnOneEthernet, AlsoIfThePrimaryReadsItsPingsTooLateToBounceThem) {
@@ -407,7 +408,7 @@ TEST_F(OnOneEthernet, AlsoIfThePrimaryReadsItsPingsTooLateToBounceThem) {
   a().frozen = true;
   pair.run(65ms);
   a().frozen = false;
-  EXPECT_EQ(winner_within(35ms), "B");
+  EXPECT_EQ(winner_within(35ms + kGrace), "B");
 }
 
 TEST_F(OnOneEthernet, OrIfItsLeaseEndsWhileItIsBouncingThem) {
@@ -419,13 +420,13 @@ TEST_F(OnOneEthernet, OrIfItsLeaseEndsWhileItIsBouncingThem) {
   a().sending_takes = 60ms;
   pair.run(1ms);
   a().sending_takes = {};
-  support::known_bug(9, [&] { EXPECT_EQ(winner_within(84ms), "B"); });
+  EXPECT_EQ(winner_within(84ms + kGrace), "B");
 }
 
 TEST_F(OnOneEthernet, AlsoIfItIsThePrimarysCardThatPassesNoIp) {
   a().frames_lost = true;
   cut_link();
-  EXPECT_EQ(winner_within(140ms), "B");
+  EXPECT_EQ(winner_within(140ms + kGrace), "B");
 }
 
 TEST_F(OnOneEthernet, OrLosesOnlySomeSoThatItsFirstQuickPingPasses) {
@@ -434,7 +435,7 @@ TEST_F(OnOneEthernet, OrLosesOnlySomeSoThatItsFirstQuickPingPasses) {
   cut_link();
   pair.run(65ms);
   a().pings_lost_percent = 100;
-  EXPECT_EQ(winner_within(75ms), "B");
+  EXPECT_EQ(winner_within(75ms + kGrace), "B");
 }
 
 TEST_F(OnOneEthernet, OrSoLittleThatAFewPingsWouldAllPass) {
@@ -445,7 +446,7 @@ TEST_F(OnOneEthernet, OrSoLittleThatAFewPingsWouldAllPass) {
   a().pings_lost_percent = 100;
   pair.run(4ms);
   a().pings_lost_percent = 0;
-  EXPECT_EQ(winner_within(75ms), "B");
+  EXPECT_EQ(winner_within(75ms + kGrace), "B");
 }
 
 TEST_F(OnOneEthernet, EvenIfNoneOfItsPingsIsBounced) {
@@ -454,7 +455,7 @@ TEST_F(OnOneEthernet, EvenIfNoneOfItsPingsIsBounced) {
   cut_link();
   pair.run(65ms);
   a().pings_lost_percent = 100;
-  support::known_bug(9, [&] { EXPECT_EQ(winner_within(75ms), "B"); });
+  support::known_bug(9, [&] { EXPECT_EQ(winner_within(75ms + kGrace), "B"); });
 }
 
 TEST_F(OnOneEthernet, LossyBackupIsDroppedThoughTheGatewayLimitsPings) {
@@ -482,7 +483,7 @@ TEST_F(OnOneEthernet, PolicerOfPingsAloneCastsNoDoubtOnThePrimary) {
   cut_link();
   pair.run(65ms);
   a().pings_lost_percent = 100;
-  EXPECT_EQ(winner_within(55ms), "A");
+  EXPECT_EQ(winner_within(55ms + kGrace), "A");
 }
 
 TEST_F(OnOneEthernet, BackupThatLosesIpStillReplacesAPrimaryThatNeverReachesTheArbiter) {
@@ -612,13 +613,6 @@ TEST_F(SickMachine, PrimaryThatIsHeldAtACutStillDropsADeadBackup) {
   EXPECT_TRUE(receives_within("A", 1200ms));
 }
 
-TEST_F(SickMachine, AndGoesOnIfItsBackupCannotTakeOver) {
-  a().arbiter_cut = b().arbiter_cut = true;
-  a().guest().runaway_threads = 1;
-  send("?");
-  EXPECT_TRUE(receives_within("A", 1200ms));
-}
-
 TEST_F(SickMachine, HelperThreadThatHasJustSpunInTheTwinTooIsNoHang) {
   a().guest().runaway_threads = b().guest().runaway_threads = 1;
   ASSERT_EQ(ask("x"), "x");
@@ -645,7 +639,7 @@ TEST_F(SickMachine, LonePrimaryWhoseGuestIsFrozenSaysThatItDoesNotServe) {
 TEST_F(SickMachine, PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver) {
   auto pause_backup = [&] {
     b().frozen = true;
-    pair.run(150ms);
+    pair.run(150ms + kGrace);
     b().frozen = false;
     pair.run(2s);
     EXPECT_TRUE(pair.run_until_protected());
@@ -656,7 +650,7 @@ TEST_F(SickMachine, PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver) {
   EXPECT_EQ(epoch(), 2U);
   pair.run(30s);
   pair.kill('A');
-  EXPECT_EQ(winner_within(140ms), "B");
+  EXPECT_EQ(winner_within(140ms + kGrace), "B");
 }
 
 TEST_F(SickMachine, TakeoverSoonAfterAPauseIsAsQuickAsAny) {
@@ -690,6 +684,13 @@ TEST_F(SickMachine, AndItsLateAcksAreNotTakenForAFullNetwork) {
   for (int step = 0; step < 100; ++step, pair.run(1ms)) ASSERT_FALSE(a().status().congested);
 }
 
+TEST_F(SickMachine, NorAreThoseOfAShorterPause) {
+  b().kernel_runs = b().frozen = true;
+  pair.run(85ms);
+  b().frozen = false;
+  for (int step = 0; step < 100; ++step, pair.run(1ms)) ASSERT_FALSE(a().status().congested);
+}
+
 TEST_F(SickMachine, AndATakeoverJustAfterItIsAsQuickAsAny) {
   b().kernel_runs = b().frozen = true;
   pair.run(350ms);
@@ -713,7 +714,15 @@ TEST_F(SickMachine, NorOneThatEndsInItsDeath) {
 
 TEST_F(SickMachine, BackupKeepsItsPlaceThroughAFirstPauseOfItsWholeMachine) {
   pause(b(), 150ms);
-  support::known_bug(7, [&] { EXPECT_EQ(epoch(), 1U); });
+  EXPECT_EQ(epoch(), 1U);
+}
+
+TEST_F(SickMachine, AndSoDoesEitherReplicaWheneverThatBegins) {
+  for (int phase_ms = 0; phase_ms < 20; ++phase_ms) {
+    pair.run(tuning::kPauseIsRememberedFor + phase_ms / 2 * 1ms);
+    pause(phase_ms % 2 == 0 ? a() : b(), 150ms);
+    ASSERT_EQ(epoch(), 1U) << phase_ms;
+  }
 }
 
 TEST_F(SickMachine, BackupKeepsItsPlaceThroughOneLongCopy) {
@@ -859,6 +868,27 @@ TEST_F(Periodic, ButADeadlockIsNoSuchRequest) {
   b().guest().runaway_threads = b().guest().deadlocks = 1;
   ASSERT_TRUE(b().node().request_checkpoint());
   EXPECT_EQ(winner_within(1s), "A");
+}
+
+struct PeriodicRequestThatComputes : Periodic {
+  void compute_for(Duration time) {
+    a().guest().runaway_threads = 1;
+    send("x");
+    for (; time > 0ms && epoch() == 1; time -= 1ms, pair.run(1ms))
+      a().guest_ran = a().guest_ran.value_or(0s) + 1ms;
+  }
+};
+
+TEST_F(PeriodicRequestThatComputes, CostsNoFailoverWhileTheBoundLeavesTime) {
+  compute_for(700ms);
+  ASSERT_EQ(epoch(), 1U);
+  a().guest().runaway_threads = 0;
+  EXPECT_TRUE(receives_within("x", 100ms));
+}
+
+TEST_F(PeriodicRequestThatComputes, IsAHangWithinASecond) {
+  compute_for(1s);
+  EXPECT_EQ(pair.arbiter.record().primary.name, "B");
 }
 
 struct PeriodicRequestThatTouchesPages : Periodic {

@@ -48,6 +48,7 @@ UnsavedInput::Suspects UnsavedInput::suspects() const {
     wire::BatchReader(batch.second)
         .for_each_packet([&](const wire::InPacket& in, const wire::Packet& packet) {
           const wire::Segment& segment = packet.segment;
+          if (wire::is_sign_of_life(segment)) return;
           const wire::Tuple tuple{segment.source, segment.source_port, segment.destination_port};
           Sender& sender =
               senders.try_emplace({tuple, segment.is_datagram()}, Sender{senders.size()})

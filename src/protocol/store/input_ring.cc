@@ -17,7 +17,7 @@ constexpr uint32_t kRingVersion = 1;
 constexpr int kLeastFramesInRing = 4;
 constexpr Duration kRetryAfter = 1s;
 
-// The magic and the version have these places in every version.
+// No field is believed before the frame's tag is, so every version has this header and this seal.
 struct Header {
   std::array<uint8_t, 8> magic = kMagic;
   uint32_t version = kRingVersion;
@@ -47,7 +47,6 @@ std::map<uint64_t, Found> frames_after(Bytes file, const Key& key, uint64_t line
     Reader reader(file.subspan(offset));
     const std::optional<Header> header = reader.take<Header>();
     if (!header || header->magic != kMagic) continue;
-    if (header->version != kRingVersion) throw Error("Another release has written its input log.");
     const Stretch& stretch = header->stretch;
     const std::optional<Bytes> body = reader.take_bytes(header->body_bytes);
     const std::optional<Bytes> tag = reader.take_bytes(kTagBytes);
@@ -56,8 +55,10 @@ std::map<uint64_t, Found> frames_after(Bytes file, const Key& key, uint64_t line
       continue;
     }
     Buffer entries(body->begin(), body->end());
-    if (FrameCipher(key, header->salt).open(header->place, bytes_of(*header), entries, *tag))
-      frames[stretch.first_batch] = {stretch.last_batch, std::move(entries)};
+    if (!FrameCipher(key, header->salt).open(header->place, bytes_of(*header), entries, *tag))
+      continue;
+    if (header->version != kRingVersion) throw Error("Another release has written its input log.");
+    frames[stretch.first_batch] = {stretch.last_batch, std::move(entries)};
   }
   return frames;
 }

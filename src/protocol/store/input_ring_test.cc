@@ -78,6 +78,15 @@ TEST_F(InputRingTest, ATornFrameIsTheEndButOneBeforeASoundFrameIsDamage) {
   EXPECT_NE(after(kRun.at(0)).damage, "");
 }
 
+TEST_F(InputRingTest, AFrameMayBeTornAtAnyByteOfItsHeader) {
+  ASSERT_TRUE(log(1, 0) && log(2, 0, 64));
+  for (size_t arrived = 104; arrived > 0; --arrived) {
+    std::fill(file().begin() + kBlockBytes + arrived, file().end(), 0);
+    EXPECT_EQ(after(kRun.at(0)).damage, "") << arrived;
+    EXPECT_EQ(after(kRun.at(0)).entries, Buffer{1});
+  }
+}
+
 TEST_F(InputRingTest, AfterAFailureOnlyALaterRunIsWritten) {
   disk.fails = true;
   EXPECT_FALSE(log(1, 0));

@@ -27,8 +27,9 @@ struct Tuning {
   size_t max_queued_jobs = 1024;
   // Beyond this, a queued manifest's changes are replaced by the table that they lead to.
   size_t max_queued_rows = 1 << 16;
-  // A checkpoint's sync waits for whatever else is unsynced.
-  uint64_t max_unsynced_bytes = 32 << 20;
+  // A checkpoint's sync waits for whatever else is unsynced. And only the end of a sync shows that
+  // a disk has not hung.
+  uint64_t max_unsynced_bytes = 16 << 20;
   // A new base is begun once the log has this much more than one and a half images.
   uint64_t slack_bytes = 32 << 20;
   // The least. Each sync waits for its part of the base, so that is written no faster than it must

@@ -143,6 +143,7 @@ inline uint16_t mss_for_path(uint16_t mtu, bool has_timestamps) {
 
 // Followed by an IPv4 packet that holds a whole TCP segment for the service's address. The lengths
 // in its headers are sound. Its checksums have been checked, and are now meaningless.
+// In place of an ACK number, a SYN with no ACK has the first sequence number for a successor.
 struct InPacket {
   RecordKind kind = RecordKind::kInPacket;
   uint8_t stale = 0;      // it has waited so long that its timestamp must not be echoed
@@ -170,6 +171,10 @@ struct OutPacket {
   // The server has found the send buffer full, and won't be told of room until the client has
   // acknowledged more.
   static constexpr uint8_t kAwaitsRoom = 8;
+  // The SYN-ACK of a successor: a handshake on a tuple that an older connection still has. It sets
+  // no offset, since it has begun at the number that gives it the older one's: see InPacket. Once
+  // it has the tuple to itself, the guest sends the SYN-ACK again without this.
+  static constexpr uint8_t kBesideAnother = 16;
 
   RecordKind kind = RecordKind::kOutPacket;
   uint8_t flags = 0;
@@ -240,7 +245,6 @@ struct Consumed {
   ServerPhase phase = ServerPhase::kServing;
   // The server has several threads, or its one waits for something other than clients. So one may
   // have missed a wake-up and look idle, and a twin that has not differed is worth keeping.
-  // From 2 on it is a digest of the threads' waits and wake-ups. An earlier runtime says just 1.
   uint8_t may_hang_unseen = 0;
   // Each thread waits for another, and no timer is set. Or several have closed a circle of mutexes
   // in this very batch.
@@ -248,6 +252,14 @@ struct Consumed {
   uint8_t has_several_cores = 0;
   Repeats repeats = Repeats::kNever;
   uint8_t spare[2] = {};
+};
+
+// Of a guest that is parked at a cut, to compare with its twin's. An earlier runtime leaves zeros.
+struct Digests {
+  uint64_t waits = 0;  // what its threads wait for, and how often they have woken each other
+  // The machine's paths that the server has asked for since the last cut, and what it got.
+  uint64_t paths = 0;
+  uint64_t files = 0;
 };
 
 // The guest's whole state is in its image, which it won't touch until it is resumed. The image may

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "protocol/wire/address.h"
+#include "protocol/wire/mount_address.h"
 #include "protocol/wire/sequence.h"
 #include "protocol/wire/tcp_options.h"
 
@@ -68,5 +69,9 @@ void clear_id_and_checksums(MutableBytes copy, const Packet& packet);
 // Changes the ACK number in a copy of `packet`, and moves its SACK blocks by as much. Leaves its
 // checksum wrong.
 void overwrite_ack(MutableBytes copy, const Packet& packet, Sequence ack);
+
+inline bool is_sign_of_life(const Segment& segment) {
+  return is_mount(segment.source) && segment.destination_port == kSignOfLifePort;
+}
 
 }  // namespace abreast::wire

@@ -6,9 +6,13 @@ sys.path[:1] = [SYSTEM_TESTS, os.path.normpath(os.path.join(SYSTEM_TESTS, "../..
 
 from runner import checks, system
 from runner.tally import Tally
+from support import SystemTest
 
 
 def main(names):
+    if names[:1] == [system.STORED]:
+        SystemTest.storage = None
+        names = names[1:] or system.ALSO_STORED
     if names[:1] == ["--one"]:
         return system.run_here(names[1])
     sys.stdout.reconfigure(line_buffering=True)

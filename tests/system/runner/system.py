@@ -17,6 +17,13 @@ from support import SystemTest, folder_of
 RUNNER = os.path.dirname(os.path.abspath(__file__))
 LOG_LINES_SHOWN = 25
 STEAL_FIELD = 8  # of a core's line in /proc/stat
+# This option gives the default storage to each lab whose test names none. These tests must pass so too.
+STORED = "--stored"
+ALSO_STORED = (
+    "test_arbiter. test_gateways. test_joiners. test_last_copy. test_memcached. test_nginx. test_old_states. "
+    "test_overload. test_pair_rule. test_redis. test_revival. test_security_secrets. test_switchover. "
+    "test_warm_spare."
+).split()
 
 
 class _ExplainedResult(unittest.TextTestResult):
@@ -73,7 +80,8 @@ def _run_apart(tally, test, cores):
     pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))]
     limit = ["timeout", "--verbose", "--foreground", "--kill-after=30", str(test.timeout_s)]
     stolen_before_s = _stolen_s(cores)
-    outcome = run(as_root([*pinned, *limit, sys.executable, "-I", "-S", RUNNER, "--one", test.id()]))
+    options = [*([STORED] if SystemTest.storage is None else []), "--one", test.id()]
+    outcome = run(as_root([*pinned, *limit, sys.executable, "-I", "-S", RUNNER, *options]))
     host = f"The host stole {_stolen_s(cores) - stolen_before_s:.1f} s from each of its {len(cores)} cores."
     for state in folder.glob("*/lab.json"):
         run([*pinned, RUN, "lab", "down", str(state.parent)])

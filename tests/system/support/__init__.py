@@ -48,7 +48,7 @@ def folder_of(test_id):
 class SystemTest(unittest.TestCase):
     cores = 6  # each test of the class is pinned to so many, which no other test uses
     least_cores = 1  # on a machine with fewer, a failure says nothing about Abreast
-    storage = "none"  # as the lab's option; None for what `abreast init` writes
+    storage = "none"  # as the lab's option; None for what `abreast init` writes, as under `--stored`
     timeout_s = 240
     usual_s = 10  # roughly, so that the runner can start the long ones first
 

@@ -1,10 +1,19 @@
 """Ways in which a machine's disk fails while the machine runs."""
 
 import contextlib
+import fcntl
 import os
+import struct
 import subprocess
 
 from lab import disks
+
+FIBMAP = 1
+
+
+def first_block(path):
+    with open(path, "rb") as file:
+        return struct.unpack("I", fcntl.ioctl(file, FIBMAP, bytes(4)))[0]
 
 
 def break_disk(lab, machine):

@@ -52,6 +52,7 @@ def forge(
     sequence=1,
     acknowledgement=0,
     flags=SYN,
+    timestamp=None,
     *,
     ip_words=5,
     tcp_words=5,
@@ -62,9 +63,11 @@ def forge(
 ):
     """An IPv4 packet for the service. It is sound unless a keyword-only argument spoils it."""
     addresses = socket.inet_aton(source[0]) + socket.inet_aton(SERVICE_ADDRESS)
+    options = b"" if timestamp is None else struct.pack("!4BI4x", 1, 1, 8, 10, timestamp)
+    tcp_words, tcp_bytes = tcp_words + len(options) // 4, tcp_bytes + len(options)
     fields = (source[1], SERVICE_PORT, sequence, acknowledgement, tcp_words << 4, flags, 8192)
-    pseudo_header = addresses + struct.pack("!HH", socket.IPPROTO_TCP, 20)
-    tcp = _with_checksum(struct.pack("!HHIIBBH4x", *fields), 16, pseudo_header, spoil_tcp_checksum)
+    pseudo_header = addresses + struct.pack("!HH", socket.IPPROTO_TCP, 20 + len(options))
+    tcp = _with_checksum(struct.pack("!HHIIBBH4x", *fields) + options, 16, pseudo_header, spoil_tcp_checksum)
     total = 20 + tcp_bytes + claimed_extra_bytes
     ip = struct.pack("!BxH4xBB2x", 0x40 | ip_words, total, 64, socket.IPPROTO_TCP) + addresses
     return _with_checksum(ip, 10, spoil=spoil_ip_checksum) + tcp[:tcp_bytes]

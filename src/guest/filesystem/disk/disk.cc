@@ -42,13 +42,15 @@ class Safekeeping {
         !copy_has_failed_ && (file.has_begun_copy() || rescue::has_room_for(file.size()));
     // Small files may differ by design, as /etc/hosts does, and are not worth a question.
     if (has_room && (backup_lacks_it_ || rescue::is_cheap(file.size()))) return copy(file);
-    if (backup_lacks_it_ && now_ns() >= last_chance_at_ns_ + kLeavingTakesNs) {
-      // The backup stays, and may yet take over. So the copy takes memory that the server has left.
-      has_failed_ = copy_has_failed_ || !has_memory_for(Contents::spare_bytes() + file.size());
-      return has_failed_ ? 0 : copy(file);
-    }
+    // Sooner than cost the backup, the copy takes memory that the server has left.
+    const bool is_due = !has_room && now_ns() >= last_chance_at_ns_;
+    const bool must_leave =
+        is_due && (copy_has_failed_ || !has_memory_for(Contents::spare_bytes() + file.size()));
+    if (backup_lacks_it_ && is_due && !must_leave) return copy(file);
+    has_failed_ = backup_lacks_it_ && now_ns() >= last_chance_at_ns_ + kLeavingTakesNs;
+    if (has_failed_) return 0;
     if (std::exchange(backup_lacks_it_, false)) return pause_call_for(kLookAgainAfterNs), 1;
-    const auto has = backups_disk::has(origin, !has_room && now_ns() >= last_chance_at_ns_);
+    const auto has = backups_disk::has(origin, must_leave);
     backup_lacks_it_ = has == false;
     return has == true ? 0 : 1;
   }
@@ -131,6 +133,8 @@ long open(const Path& path, Node* known, HeldNode& node) {
   setbacks::note(result == -ENOENT ? setbacks::Use::kLook : setbacks::Use::kOpen, path.view(),
                  result);
   if (result != 0) return result;
+  if (node->is_on_disk())
+    setbacks::note_contents(Reader(node->origin().key()).take<uint64_t>().value_or(0));
   rescue::watch();
   return 0;
 }

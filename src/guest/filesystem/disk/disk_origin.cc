@@ -257,6 +257,13 @@ bool DiskOrigin::is_open_here() const {
   return copy != nullptr && copy->state != State::kSetAside;
 }
 
+int DiskOrigin::own_fd() const {
+  if (!signed_) return -1;
+  const OpenedFile* copy = look_for_own_copy();
+  if (copy == nullptr) copy = find_open(key_);  // one that is set aside may yet be followed
+  return copy == nullptr ? -1 : copy->fd;
+}
+
 bool DiskOrigin::is_replaced() const {
   if (!is_open_here()) return false;
   struct stat status {};

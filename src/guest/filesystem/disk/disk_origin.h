@@ -53,6 +53,8 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // By another program, since the node was made.
   bool was_changed_in_place() const { return changed_in_place_; }
   bool is_open_here() const;
+  // For this machine's copy of a regular file, or -1. It may be closed by the next call here.
+  int own_fd() const;
   // Whether this machine has it open, and its path now names something else, or nothing.
   bool is_replaced() const;
   // Whether this machine's copy has no name left at all. It must be open here.
