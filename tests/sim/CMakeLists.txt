@@ -83,8 +83,8 @@ sim_catches(standby_ends_beside_a_joiner "rule 21"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/stop_beside_cold_spare/1.script)
 sim_catches(old_primary_discards_its_guest "rule 21" --runs 1500 ${trio})
 sim_catches(deadline_not_awaited "assertion: .: Rule 25" --runs 3000 ${trio})
-sim_catches(sick_standby_never_summoned "rule 20"
-  --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/sound_standby_called_sick/1.script)
+sim_catches(sick_standby_never_summoned "rule 20" --set fast_timing=true
+  --runs 600 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/sound_standby_called_sick/1.script)
 sim_catches(welcome_never_lapses "rule 20"
   --runs 100 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/winner_cannot_send_image/1.script)
 sim_catches(overtime_not_awaited "assertion: .: Rule 25"
@@ -143,7 +143,7 @@ sim_catches(later_record_forgotten "P5: . went on from an old record, though a m
 sim_catches(spare_not_asked "P5: . went on from an old record, though a machine"
   --runs 3000 --script ${aims}/only_the_spare_knows.script)
 sim_catches(notices_not_awaited "P5: . went on from an old record, though a notice"
-  --runs 20000 --script ${aims}/snapshot.script)
+  --runs 20000 --script ${aims}/snapshot.script --set fault.1.is_reverted=true)
 sim_catches(bare_majority_believed "P5: . went on from an old record, though a member"
   --runs 20000 --script ${aims}/member_forgets.script)
 sim_catches(restarted_member_believed "P5: . went on from an old record, though a member"

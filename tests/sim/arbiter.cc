@@ -430,15 +430,22 @@ void Arbiter::restore_snapshot() {
   restart_from(old);
 }
 
-void Arbiter::forget(Duration length) {
-  const State remembered = cluster_.states.back();
+void Arbiter::revert_members() {
   const auto lives = lives_;
   const Time all_restarted_at = all_restarted_at_;
   restore_snapshot();
+  lives_ = lives;
   all_restarted_at_ = all_restarted_at;
-  std::copy(lives.begin() + 1, lives.end(), lives_.begin() + 1);
-  const bool was_reverted = remembered.version % 2 == 0 && lives[0].asked >= kInspectionsAtFirst;
-  if (was_reverted) lives_[0] = {lives[0].start, 0};
+}
+
+void Arbiter::forget(Duration length) {
+  const State remembered = cluster_.states.back();
+  revert_members();
+  replica::MemberLife& life = lives_[0];
+  if (remembered.version % 2 == 0 && life.asked >= kInspectionsAtFirst)
+    life.asked = 0;
+  else
+    life = {std::to_string(restarts_), kInspectionsAtFirst};
   down_until_ = std::max(down_until_, world_.now() + kForgettingTakes);
   dissent_ = {remembered, world_.random.percent(30), down_until_ + length};
 }

@@ -30,6 +30,8 @@ class Arbiter {
   void roll_back();
   // To any earlier state at all. It is down for kRestoringTakes first.
   void restore_snapshot();
+  // The same, but the members are reverted with their memory, so none is seen to have restarted.
+  void revert_members();
   // The same, because the first member has lost its disk or been reverted, and the last, which
   // remembers, is outvoted. That lasts for `length`, and then it has forgotten too.
   void forget(Duration length);

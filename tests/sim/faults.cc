@@ -346,9 +346,10 @@ void Faults::lose_history(Kind kind, Host& victim, Duration length) {
         if (other != victim.index()) raise_for(world_.arbiter_cuts.at(other), down + length);
       }
     });
+    const bool is_reverted = kind == Kind::kRestoreSnapshot && choose("is_reverted", false);
     heal_after(kPairPartsWithin, [=, this] {
-      kind == Kind::kMemberForgets ? world_.arbiter->forget(length)
-                                   : world_.arbiter->restore_snapshot();
+      if (kind == Kind::kMemberForgets) return world_.arbiter->forget(length);
+      is_reverted ? world_.arbiter->revert_members() : world_.arbiter->restore_snapshot();
     });
   }
   const Duration over = kPairPartsWithin + down + length;

@@ -11,7 +11,8 @@ from runner import known_bugs, layers, links, lint, sources
 from runner.commands import CORES, as_root, run
 from runner.reasons import reason_in, stated
 
-CTEST_LINE = re.compile(r"Test +#\d+: (\S+) \.*[ *]*(\w.*?) +([\d.]+) sec$", re.MULTILINE)
+# A verdict that quotes a regular expression takes two lines.
+CTEST_LINE = re.compile(r"Test +#\d+: (\S+) \.*[ *]*(\w.*?)(?:\n\])? +([\d.]+) sec$", re.MULTILINE)
 GTEST_CASE = re.compile(r"^\[ RUN +\] (\S+)\n(.*?)^\[ +(?:OK|FAILED|SKIPPED) +\]", re.MULTILINE | re.DOTALL)
 TEST_PROGRAMS = (
     "chain_server clock_server file_server memory_server racing_server shifted_clock "
