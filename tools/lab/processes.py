@@ -30,6 +30,15 @@ def is_alive(process):
     return fields[0] not in (b"Z", b"X") or int(fields[17]) > 1
 
 
+def how_it_ended(process: list[int]) -> str:
+    """That can be told only until its parent has waited for it."""
+    fields = stat_fields(process[0])
+    if not fields or int(fields[19]) != process[1]:
+        return "exited"
+    code = os.waitstatus_to_exitcode(int(fields[49]))
+    return f"exited by {signal.Signals(-code).name}" if code < 0 else f"exited with status {code}"
+
+
 def send(processes, signal_number):
     for process in processes:
         if is_alive(process):

@@ -3,7 +3,7 @@
 import time
 
 from lab import LabError
-from lab.processes import is_alive
+from lab.processes import how_it_ended, is_alive
 
 
 def log_tail(path, lines=15):
@@ -20,7 +20,7 @@ def wait_for(state, what, condition, timeout_s=30, suspects=()):
     while not condition():
         for name, node in state.nodes.items():
             if node.process and not is_alive(node.process):
-                raise LabError(f"{name} exited:\n{log_tail(state.layout.log(name))}")
+                raise LabError(f"{name} {how_it_ended(node.process)}:\n{log_tail(state.layout.log(name))}")
         if time.monotonic() > deadline:
             logs = "".join(f"\n{name}:\n{log_tail(state.layout.log(name))}" for name in suspects)
             raise LabError(f"Gave up waiting for {what} after {timeout_s} s.{logs}")
