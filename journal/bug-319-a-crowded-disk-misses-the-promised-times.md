@@ -29,7 +29,19 @@ That needs another format, and has not been built. It would also help [the main 
 With 500 MiB/s of churn and storage, an ACK took over 3 s. In its first 7 s the busiest connection was held back by its own congestion window, of 10 to 21 small segments, with 100 KB unsent.
 With no churn, and clients 1.2 s away, that window had grown to 100 segments within 8 s. But ours then stayed at 64 KiB or less for the next 16, while the busiest client had 850 KB unsent. The median wait was 3.7 s, and the longest 40, at which clients gave up.
 
-**Cause.** [Our window](../src/guest/tcp/receive_window.h) grows beyond 64 KiB only for a client that sends over 61 KB a second. Once an ACK takes over 1.07 s, that window itself keeps a client from doing so.
+**Cause.** [Our window](../src/guest/tcp/receive_window.h) grew beyond 64 KiB only for a client that sends over 61 KB a second. Once an ACK takes over 1.07 s, that window itself keeps a client from doing so.
 So a busier connection falls ever further behind, while the others are served.
 
-**A design, untried.** Let one pause drain at most half of an unscaled window from that bucket, and empty it only after about 4 s. A client that fills each window would then gain in each round.
+**Fix.** No round trip or pause now drains over half of an unscaled window from that bucket, and only a pause of over 8 s empties it. So a client that fills each window gains in each round.
+The first try limited only pauses. It passed its unit test, but changed nothing for the far clients, whose segments are spread over the round trip.
+
+| single runs, on a crowded host | before | only pauses | the fix |
+|---|---|---|---|
+| Clients 1.2 s away: the longest wait | 40 s, and 12,178 requests unanswered | 40 s, and 13,136 | 10.4 s, and none. It had fallen to 3.8 s by the end. |
+| 500 MiB/s of churn with storage, on five shared cores: the busiest client's window after 25 s | 61 KB | | 912 KB |
+
+In the second row some requests still waited for 30 s, but the median wait was 9 to 11 s: that pair was overloaded for all. The busiest client was then held back by its own congestion window.
+
+**Cost.** A client that sends over 32 KiB every few seconds now counts as an upload, and is lent a larger window while memory is plentiful.
+
+**Tests.** `AClientThatFillsEachWindowGetsAWiderOneThoughItsAcksTakeSeconds` and the next, in [buffers_test.cc](../tests/guest/buffers_test.cc).

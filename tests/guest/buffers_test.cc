@@ -150,6 +150,33 @@ TEST(Buffers, AnUploadWithARoundTripOfHalfASecondGetsOneToo) {
   }
 }
 
+// Or the busiest clients alone would fall ever further behind, while the guest takes turns.
+TEST(Buffers, AClientThatFillsEachWindowGetsAWiderOneThoughItsAcksTakeSeconds) {
+  for (const auto wait : {1200ms, 3500ms}) {
+    Session session;
+    Uploader uploader(session.guest, 2);
+    uploader.open();
+    for (int round_trips = 1; uploader.fill_window() < 256 << 10; ++round_trips) {
+      ASSERT_LT(round_trips, 12);
+      session.guest.skip(wait);
+    }
+  }
+}
+
+TEST(Buffers, AndOneThatSpreadsEachWindowOverALongRoundTrip) {
+  Session session;
+  Uploader uploader(session.guest, 2);
+  uploader.open();
+  session.guest.skip(1200ms);
+  const auto room = [&] { return uploader.window_end.distance_from(uploader.next); };
+  for (int quarters = 0; room() < 128 << 10; ++quarters) {
+    ASSERT_LT(quarters, 40);
+    for (int segments = 0; segments < 11; ++segments) uploader.send(std::string(1460, 'x'));
+    uploader.run();
+    session.guest.skip(300ms);
+  }
+}
+
 TEST(Buffers, TinySegmentsShutAScaledWindowInTheEnd) {
   auto options = sample_options();
   options.limits[Limit::kReceiveBuffers] = 1;

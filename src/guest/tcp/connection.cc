@@ -215,7 +215,7 @@ size_t Connection::window_growth(bool reading) const {
 
 void Connection::expect_data(size_t bytes) {
   if (bytes == 0 || client_finished) return;
-  window.count_arrival(bytes);
+  window.count_arrival(bytes, round_trip::least_ns(*this));
   block.receive_window += window_growth(false);
 }
 

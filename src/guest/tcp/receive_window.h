@@ -25,14 +25,16 @@ class ReceiveWindow {
   static constexpr size_t kNearUploadBytes = 8 * kMostBytes;
   static constexpr size_t kMostScaledBytes = kMostBytes << kShift;
 
-  // A leaky bucket. It leaks so slowly that one unscaled window in each second still fills it, or
-  // a client on a long path could never prove to upload.
-  void count_arrival(size_t bytes) {
+  // A leaky bucket. No round trip or pause drains over half of an unscaled window from it, or a
+  // client whose ACKs are slow to come could never prove that it needs more.
+  void count_arrival(size_t bytes, int64_t round_trip_ns) {
     constexpr int64_t kPeriodNs = 1 << 28;  // about a quarter of a second
-    constexpr uint8_t kLongestPause = 8;    // in periods
+    constexpr uint8_t kLongestPause = 32;   // in periods
     const auto period = static_cast<uint8_t>(now_ns() / kPeriodNs);
     const auto passed = static_cast<uint8_t>(period - period_);
-    arrived_bytes_ = passed <= kLongestPause ? beyond(passed * kLeastBytes, arrived_bytes_) : 0;
+    const int64_t periods_to_drain = std::max<int64_t>({2, passed, round_trip_ns / kPeriodNs});
+    const size_t leaked = passed * (2 * kLeastBytes) / periods_to_drain;
+    arrived_bytes_ = passed <= kLongestPause ? beyond(leaked, arrived_bytes_) : 0;
     period_ = period;
     arrived_bytes_ = std::min(arrived_bytes_ + bytes, 2 * kMostScaledBytes);
   }
