@@ -73,15 +73,42 @@ class AsOnADisk(VolumeTest):
             # So its next reads are of pages that were cached before the other's write.
             self.assertEqual(writer(CACHED_READS[0]), local(CACHED_READS[0]))
 
-    def test_sendfile_sees_a_write_at_once(self):
+    def test_sendfile_sees_a_write_at_once(self):  # bug 671
         writer, reader, _ = self.start_programs()
         written, seen = [b"%d" % count for count in range(10)], []
         for data in written:
             self.assertEqual(writer(f"os.pwrite(file, {data}, 0)"), 1)
             seen.append(reader(CACHED_READS[0]))
-        self.assertLessEqual(set(seen), set(written))
+        self.assertEqual(seen, written)
+
+    def test_no_cached_read_needs_a_new_size_or_time_to_see_the_servers_store(self):  # bug 671
+        _, reader, _ = self.start_programs()
+        run(self.server, f"{WAYS}\nopen_at('cards'); memory = mmap.mmap(file, 1)")
+        for count, read in enumerate(CACHED_READS * 2):
+            run(self.server, f"memory[:] = b'{count}'")
+            self.assertEqual(reader(read), b"%d" % count)
+
+    def read_at_the_last_known_end(self, read):
+        writer, reader, _ = self.start_programs("")
+        self.assertEqual(reader(read), b"")
+        self.assertEqual(writer("os.write(file, b'4111')"), 4)
+        return reader(read)
+
+    def test_sendfile_sees_what_was_added_to_an_empty_file(self):  # bug 671
+        self.assertEqual(self.read_at_the_last_known_end(CACHED_READS[0]), b"4111")
+
+    def test_so_does_copy_file_range(self):
+        found = self.read_at_the_last_known_end(CACHED_READS[2])
+        self.assertIn(found, (b"", b"4111"))
         with self.known_bug(671):
-            self.assertEqual(seen, written)
+            self.assertEqual(found, b"4111")
+
+    def test_in_an_outage_sendfile_gives_neither_cached_bytes_nor_an_end_of_file(self):  # bug 671
+        _, reader, _ = self.start_programs()
+        self.assertEqual(reader(CACHED_READS[0]), b"0")
+        self.lab.fault("cut all")
+        for offset in 1, 0:
+            self.assertEqual(reader(f"os.sendfile(os.pipe()[1], file, {offset}, 1)"), "EIO")
 
     def test_with_o_direct_it_does(self):
         writer, reader, _ = self.start_programs()

@@ -4,9 +4,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "base/check.h"
 #include "base/descriptor.h"
 #include "base/time.h"
+#include "daemon/mount/mount_point.h"
 
 namespace abreast::daemon {
 namespace {
@@ -60,9 +60,7 @@ std::set<uint64_t> CacheWatch::await_inodes(const std::stop_token& stop) {
 
 void CacheWatch::run(const std::stop_token& stop) {
   thread_id_ = gettid();
-  // No signal ends a wait for a request that has been taken. So if this thread kept /dev/fuse open,
-  // a process that was killed during one would wait for itself for ever.
-  ABREAST_CHECK(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0);
+  let_thread_use_volumes();
   for (std::set<uint64_t> inodes; !(inodes = await_inodes(stop)).empty();) {
     const Descriptor root(open(volume_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (!root) continue;  // The service is down.

@@ -1,8 +1,8 @@
 // Keeps what Linux has cached of a volume's files from staying stale.
 //
-// Direct I/O or not, Linux serves sendfile, splice, copy_file_range and private mappings from its
-// page cache, and asks nothing. It drops a file's pages when it learns of a new size or time. So a
-// thread has it ask for the status of each such file, over and over, while that is open.
+// A touch of a private mapping is served from the page cache, and copy_file_range goes by the last
+// known size, without any event for read_hook.h. Linux drops a file's pages when it learns of a new
+// size or time. So a thread has it ask for the status of each cached file, while that is open.
 // journal/bug-671-sendfile-read-a-stale-volume.md
 #pragma once
 

@@ -7,10 +7,12 @@
 #include <sys/file.h>
 
 #include <climits>
+#include <csignal>
 #include <cstdlib>
 
 #include "base/error.h"
 #include "daemon/mount/cache_watch.h"
+#include "daemon/mount/read_hook.h"
 #include "protocol/mount/folder_numbers.h"
 
 namespace abreast::daemon {
@@ -25,6 +27,7 @@ struct FileSystem::State {
   mount::Client& client;
   uint16_t volume;
   CacheWatch cache;
+  ReadHook hook;
   fuse_session* session = nullptr;
   fuse_buf request{};
   mount::FolderNumbers folders{};
@@ -45,8 +48,15 @@ static_assert(FUSE_ROOT_ID == wire::kRootNode);
 constexpr size_t kMaxRequestsAtOnce = 64;
 // The most that libfuse allows. Each piece of a writev() takes up whole pages of it.
 constexpr size_t kMaxRequestBytes = 1 << 20;
+// Of a file that Linux has opened for the ReadHook. The file server knows nothing of it.
+constexpr uint64_t kHooksHandle = 0;
 
 State& state_of(Request request) { return *static_cast<State*>(fuse_req_userdata(request)); }
+
+bool is_from_hook(Request request) {
+  const pid_t thread = fuse_req_ctx(request)->pid;
+  return thread != state_of(request).cache.thread_id() && tgkill(getpid(), thread, 0) == 0;
+}
 
 Bytes bytes_of_text(std::string_view text) {
   return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
@@ -131,6 +141,21 @@ void ask_for_status(Request request, const FileCall& call, Bytes payload = {}) {
   ask_for<wire::FileStatus>(request, call, payload, [=](const auto& status) {
     const fuse_entry_param entry = entry_of(status);
     fuse_reply_attr(request, &entry.attr, 0);
+  });
+}
+
+// The hook is set while the service may be down. And a file whose size can't be had is said to be
+// endless, so that its read comes here and fails.
+void give_status_to_hook(Request request, Inode node) {
+  const auto reply = [=](const wire::FileStatus& status) {
+    const fuse_entry_param entry = entry_of(status);
+    fuse_reply_attr(request, &entry.attr, 0);
+  };
+  if (node == FUSE_ROOT_ID) return reply({.mode = S_IFDIR | S_IRWXU, .links = 1});
+  const FileCall call = addressed(request, {.kind = Kind::kStatus, .node = node});
+  state_of(request).client.call(call, {}, [=](long, Bytes bytes) {
+    const wire::FileStatus endless{.size = INT64_MAX / 2, .mode = S_IFREG, .links = 1};
+    reply(Reader(bytes).take<wire::FileStatus>().value_or(endless));
   });
 }
 
@@ -346,6 +371,7 @@ void add_calls_on_names(fuse_lowlevel_ops& on) {
     ask_for_entry(request, {.kind = Kind::kLookUp, .node = folder}, name);
   };
   on.getattr = [](Request request, Inode node, fuse_file_info* file) {
+    if (is_from_hook(request)) return give_status_to_hook(request, node);
     ask_for_status(request, {.kind = Kind::kStatus, .node = node, .handle = handle_of(file)});
   };
   on.setattr = set_status;
@@ -381,6 +407,8 @@ void add_calls_on_names(fuse_lowlevel_ops& on) {
 
 void add_calls_on_files(fuse_lowlevel_ops& on) {
   on.open = [](Request request, Inode node, fuse_file_info* file) {
+    const fuse_file_info hooks{.direct_io = 1, .fh = kHooksHandle};
+    if (is_from_hook(request)) return void(fuse_reply_open(request, &hooks));
     const auto flags = static_cast<uint32_t>(file->flags);
     ask_for_handle(request, {.kind = Kind::kOpen, .node = node, .flags = flags});
   };
@@ -397,9 +425,11 @@ void add_calls_on_files(fuse_lowlevel_ops& on) {
     ask_for_nothing(request, {.kind = Kind::kSync, .handle = file->fh});
   };
   on.flush = [](Request request, Inode, fuse_file_info* file) {
+    if (file->fh == kHooksHandle) return void(fuse_reply_err(request, 0));
     ask_for_nothing(request, {.kind = Kind::kClose, .handle = file->fh, .other = file->lock_owner});
   };
   on.release = [](Request request, Inode node, fuse_file_info* file) {
+    if (file->fh == kHooksHandle) return void(fuse_reply_err(request, 0));
     state_of(request).cache.note_released(node);
     ask_for_nothing(request, {.kind = Kind::kRelease, .handle = file->fh});
   };
@@ -412,9 +442,9 @@ void add_calls_on_files(fuse_lowlevel_ops& on) {
 
 }  // namespace
 
-FileSystem::FileSystem(Descriptor device, const std::filesystem::path& path, uint16_t volume,
-                       mount::Client& client)
-    : state_(new State{client, volume, CacheWatch(path)}) {
+FileSystem::FileSystem(Descriptor device, const std::filesystem::path& path, io::MountId id,
+                       uint16_t volume, mount::Client& client)
+    : state_(new State{client, volume, CacheWatch(path), ReadHook(path, id)}) {
   fuse_lowlevel_ops operations{.init = start};
   add_calls_on_names(operations);
   add_calls_on_files(operations);

@@ -1,22 +1,24 @@
 // One volume as a FUSE file system: turns the kernel's requests into calls to the file server.
 //
-// The kernel caches no name or status, and bytes only as cache_watch.h says. It checks permissions
-// by the status that it has just been given. It refuses shared mappings of such files, with ENODEV.
+// The kernel caches no name or status, and bytes only as read_hook.h and cache_watch.h say. It
+// checks permissions by the status that it has just been given. It refuses shared mappings of such
+// files, with ENODEV.
 #pragma once
 
 #include <filesystem>
 #include <memory>
 
 #include "base/descriptor.h"
+#include "io/mount/mount_table.h"
 #include "protocol/mount/client.h"
 
 namespace abreast::daemon {
 
 class FileSystem {
  public:
-  // `device` is a /dev/fuse that is mounted at `path`. `volume` is its place in the client's
-  // kHello. `client` must outlive it, and must not be used afterwards. Throws Error.
-  FileSystem(Descriptor device, const std::filesystem::path& path, uint16_t volume,
+  // `device` is a /dev/fuse that is mounted at `path`, as `id`. `volume` is its place in the
+  // client's kHello. `client` must outlive it, and must not be used afterwards. Throws Error.
+  FileSystem(Descriptor device, const std::filesystem::path& path, io::MountId id, uint16_t volume,
              mount::Client& client);
   ~FileSystem();
 

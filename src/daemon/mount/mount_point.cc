@@ -5,6 +5,7 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
+#include "base/check.h"
 #include "protocol/wire/file_calls.h"
 
 namespace abreast::daemon {
@@ -71,6 +72,12 @@ Mount mount_volume(const fs::path& volume, launch::User owner) {
   const std::vector<io::MountId> mounts = io::volume_mounts_at(volume);
   if (mounts.empty()) throw Error("Another mount has hidden the volume " + volume.string() + ".");
   return {std::move(device), mounts.front(), io::mark_as_served(mounts.front())};
+}
+
+// No signal ends a wait for a request that has been taken. So if the thread kept /dev/fuse open, a
+// process that was killed during one would wait for itself for ever.
+void let_thread_use_volumes() {
+  ABREAST_CHECK(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0);
 }
 
 }  // namespace abreast::daemon

@@ -22,4 +22,8 @@ struct Mount {
 // `volume` has no links or dots. If it is missing, it is made for `owner`. Throws Error.
 Mount mount_volume(const std::filesystem::path& volume, launch::User owner);
 
+// For a thread of the process that serves them. It and those that it starts are left only the
+// standard descriptors.
+void let_thread_use_volumes();
+
 }  // namespace abreast::daemon
