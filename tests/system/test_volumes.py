@@ -150,14 +150,59 @@ class WithoutAVolume(FolderTest):
             self.assertIsNone(ask(client, f"fcntl.{lock.__name__}(file, fcntl.LOCK_UN)"))
             lab.wait_for("the lock to go", lambda _: is_free(lock))
 
-    def test_a_wait_for_a_lock_that_only_the_primarys_machine_has_is_no_hang(self):  # bug 955
-        lab = self.start_server(obliging.COMMAND, storage=None)
-        client, files = self.connect(lab), {}
+    def give_each_machine_its_own_file(self, lab):
+        files = {}
         for machine, status in lab.status()["machines"].items():
             inside = ["nsenter", "-m", "-t", str(status["guest_pid"])]
             subprocess.run([*inside, "mount", "-t", "tmpfs", "none", self.data], check=True)
             files[machine] = self.enterContext(open(f"/proc/{status['guest_pid']}/root{self.data}/cards", "w"))
             os.fchmod(files[machine].fileno(), 0o644)
+        return files
+
+    def read_beside_the_backups_writer(self, size):  # bug 741
+        """The server has a lock and has read half of a file. Then a writer's machine takes over."""
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client, files = self.connect(lab), self.give_each_machine_its_own_file(lab)
+        for file in files.values():
+            os.pwrite(file.fileno(), b"old;old;".ljust(size), 0)
+            os.utime(file.fileno(), (1, 1))
+        fcntl.lockf(files["b"], fcntl.LOCK_EX)
+        self.assertIsNone(ask(client, f"exec(\"import fcntl; file = os.open('{self.data}/cards', 0)\", globals())"))
+        self.assertEqual(ask(client, "fcntl.lockf(file, fcntl.LOCK_SH | fcntl.LOCK_NB) or os.read(file, 4)"), b"old;")
+        lab.checkpoint()
+        lab.kill("primary")
+        os.pwrite(files["b"].fileno(), b"new;new;", 0)
+        found = [ask(client, "os.pread(file, 4, 4)")]
+        fcntl.lockf(files["b"], fcntl.LOCK_UN)
+        found += [ask(client, f"os.stat('{self.data}/cards') and os.pread(file, 4, 4)") for _ in range(2)]
+        self.assertIsNone(ask(client, "fcntl.lockf(file, fcntl.LOCK_UN)"))
+        self.assertEqual(ask(client, "fcntl.lockf(file, fcntl.LOCK_SH) or os.pread(file, 8, 0)"), b"new;new;")
+        return found
+
+    def test_a_survivors_writer_changes_nothing_under_the_servers_lock(self):
+        self.assertEqual(self.read_beside_the_backups_writer(8), [b"old;"] * 3)
+
+    def test_without_a_spare_copy_such_a_read_is_refused_by_name(self):
+        self.assertEqual(self.read_beside_the_backups_writer(100 << 20), ["EIO"] * 3)
+
+    def test_a_lock_on_one_of_the_machines_folders_excludes_other_programs(self):  # bug 741
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client, folder = self.connect(lab), os.open(self.data, os.O_RDONLY)
+        self.addCleanup(os.close, folder)
+        self.assertIsNone(ask(client, f"exec(\"import fcntl; folder = os.open('{self.data}', 0)\", globals())"))
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        self.assertEqual(ask(client, "fcntl.flock(folder, fcntl.LOCK_SH | fcntl.LOCK_NB)"), "EAGAIN")
+        fcntl.flock(folder, fcntl.LOCK_UN)
+        self.assertIsNone(ask(client, "fcntl.flock(folder, fcntl.LOCK_SH)"))
+        for _ in range(2):  # The second survivor has the lock only from a checkpoint.
+            lab.wait_protected()
+            lab.kill("primary")
+            self.assertRaises(BlockingIOError, fcntl.flock, folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            lab.restart()
+
+    def test_a_wait_for_a_lock_that_only_the_primarys_machine_has_is_no_hang(self):  # bug 955
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client, files = self.connect(lab), self.give_each_machine_its_own_file(lab)
         fcntl.flock(files["a"], fcntl.LOCK_EX)
         client.sendall(f"__import__('fcntl').flock(open('{self.data}/cards'), {fcntl.LOCK_SH})".encode())
         self.assertEqual(select.select([client], [], [], 1.5)[0], [])

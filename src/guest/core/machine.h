@@ -69,6 +69,9 @@ struct LockedFile {
   Digest path{};
   int fd = 0;
   bool is_in_image = false;
+  bool is_held = false;  // all of them, by this machine's kernel
+  // What the file was like when the kernel took them, if it did so later than the server.
+  std::optional<FileVersion> held_late_at;
 };
 
 // The signature of one version of a file on this machine's disk.

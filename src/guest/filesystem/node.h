@@ -159,7 +159,8 @@ class Node : public heap::Allocated,
   void write_to_private(Mapping& mapping, Bytes source, int64_t offset);
   // The disk comes first, since another program may be changing the file in place.
   bool reads_copy() const {
-    return has_whole_copy() && !has_doubtful_copy() && !origin_->has_equal_copy();
+    return has_whole_copy() && !has_doubtful_copy() &&
+           (!origin_->has_equal_copy() || origin_->was_changed_under_lock());
   }
   // Of the block of the disk's file at that offset, as far as it has been copied.
   bool copy_has_block_at(int64_t offset);

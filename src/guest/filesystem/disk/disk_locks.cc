@@ -2,12 +2,16 @@
 
 #include <sys/file.h>
 
+#include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
 
 namespace abreast::guest::disk_locks {
 namespace {
+
+// Those on which the server has ever asked for a lock.
+Immortal<List<DiskOrigin, &DiskOrigin::lock_link>> lockable;
 
 std::span<LockedFile> all() { return {machine().locked_files.data(), machine().locked_file_count}; }
 
@@ -23,7 +27,9 @@ LockedFile* find(Node& node) {
 LockedFile* find_or_add(Node& node) {
   if (LockedFile* found = find(node)) return found;
   if (all().size() == machine().locked_files.size()) return nullptr;
-  const long fd = kernel(SYS_dup, node.origin().own_fd());
+  const long fd = node.is_folder()
+                      ? kernel(SYS_open, node.origin().path().for_kernel(), O_RDONLY | O_DIRECTORY)
+                      : kernel(SYS_dup, node.origin().own_fd());
   if (fd < 0) return nullptr;
   ++machine().locked_file_count;
   all().back() = {&node, digest_of(node.origin().path().view()), static_cast<int>(fd)};
@@ -59,14 +65,40 @@ bool has_locks(Node& node) {
   return first_from(node.record_locks, 0) || first_from(node.whole_locks, 0);
 }
 
+// Says whether no program was in the way.
+bool hold_all(Node& node, const LockedFile& file) {
+  const int operation = first_from(node.whole_locks, 0) ? LOCK_SH | LOCK_NB : LOCK_UN;
+  bool holds = kernel(SYS_flock, file.fd, operation) != -EAGAIN;
+  int64_t at = 0;
+  while (const std::optional<RangeLocks::Range> held = first_from(node.record_locks, at)) {
+    if (held->first > at)
+      set_records(file, {.first = at, .last = held->first - 1, .type = F_UNLCK});
+    holds &= set_records(file, *held) != -EAGAIN;
+    if (held->last == INT64_MAX) return holds;
+    at = held->last + 1;
+  }
+  set_records(file, {.first = at, .type = F_UNLCK});
+  return holds;
+}
+
+FileVersion version_of(const LockedFile& file) {
+  struct stat status {};
+  kernel(SYS_fstat, file.fd, &status);
+  return version_in(status);
+}
+
 }  // namespace
 
 long take(Node& node, const RangeLocks& locks, const RangeLocks::Range& range) {
-  const LockedFile* file = find_or_add(node);
+  if (!node.origin().lock_link.is_linked()) lockable->push_back(node.origin());
+  LockedFile* file = find_or_add(node);
   if (file == nullptr) {
-    if (node.origin().own_fd() < 0) return 0;  // No program here can change what the server reads.
+    const bool lacks_room = all().size() == machine().locked_files.size();
+    const bool is_here = node.is_folder() ? lacks_room : node.origin().own_fd() >= 0;
+    if (!is_here) return 0;  // No program here can change what the server reads.
     return refuse("flock or fcntl", "too many of the machine's files are locked", ENOLCK);
   }
+  file->is_held |= !has_locks(node);
   const long result = &locks == &node.whole_locks ? kernel(SYS_flock, file->fd, LOCK_SH | LOCK_NB)
                                                   : set_records(*file, range);
   if (result != 0) chance::note_unrepeatable();
@@ -81,16 +113,14 @@ void follow(Node& node) {
   LockedFile* file = find_or_add(node);
   if (file == nullptr) return;
   file->is_in_image = true;
-  kernel(SYS_flock, file->fd, first_from(node.whole_locks, 0) ? LOCK_SH | LOCK_NB : LOCK_UN);
-  int64_t at = 0;
-  while (const std::optional<RangeLocks::Range> held = first_from(node.record_locks, at)) {
-    if (held->first > at)
-      set_records(*file, {.first = at, .last = held->first - 1, .type = F_UNLCK});
-    set_records(*file, *held);
-    if (held->last == INT64_MAX) return;
-    at = held->last + 1;
-  }
-  set_records(*file, {.first = at, .type = F_UNLCK});
+  const bool was_held = std::exchange(file->is_held, hold_all(node, *file));
+  if (file->is_held && !was_held) file->held_late_at = version_of(*file);
+}
+
+bool may_have_been_bypassed(Node& node) {
+  const LockedFile* file = node.origin().lock_link.is_linked() ? find(node) : nullptr;
+  if (file == nullptr) return false;
+  return !file->is_held || (file->held_late_at && file->held_late_at == version_of(*file));
 }
 
 std::optional<struct flock> find_conflict(Node& node, const RangeLocks::Range& wanted) {
@@ -106,7 +136,7 @@ std::optional<struct flock> find_conflict(Node& node, const RangeLocks::Range& w
 
 void follow_image() {
   for (LockedFile& file : all()) file.is_in_image = false;
-  DiskOrigin::open_files().visit_while([](const DiskOrigin& origin) {
+  lockable->visit_while([](const DiskOrigin& origin) {
     if (has_locks(origin.node())) follow(origin.node());
     return true;
   });

@@ -18,6 +18,9 @@ namespace abreast::guest::disk_locks {
 long take(Node& node, const RangeLocks& locks, const RangeLocks::Range& range);
 // After any change to the node's locks.
 void follow(Node& node);
+// Whether the last change to this machine's copy, if there was one, may have been made while the
+// server had a lock that this kernel didn't yet hold. It can have had that from another machine.
+bool may_have_been_bypassed(Node& node);
 // As F_GETLK, for other programs' locks.
 std::optional<struct flock> find_conflict(Node& node, const RangeLocks::Range& wanted);
 

@@ -14,6 +14,7 @@
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
 #include "guest/core/setbacks.h"
+#include "guest/filesystem/disk/disk_locks.h"
 #include "guest/filesystem/node.h"
 
 namespace abreast::guest {
@@ -63,11 +64,6 @@ bool is_open_at(const OpenedFile& slot, const struct stat& status) {
   struct stat open {};
   return kernel(SYS_fstat, slot.fd, &open) == 0 && open.st_dev == status.st_dev &&
          open.st_ino == status.st_ino;
-}
-
-FileVersion version_in(const struct stat& status) {
-  return {status.st_size, to_nanoseconds(status.st_mtim), to_nanoseconds(status.st_ctim),
-          status.st_nlink};
 }
 
 // `cp -p` may leave only the time of change to show it. So do removing and renaming, which are no
@@ -141,6 +137,11 @@ long open_and_sign(const char* path, struct stat& status, Digest& key) {
   return fd;
 }
 
+long refuse_changed_under_lock() {
+  return refuse("read", "a program has changed a file that the server locked on another machine",
+                EIO);
+}
+
 struct PathOfOrigin {
   using type = std::string_view;
   std::string_view operator()(const DiskOrigin& origin) const { return origin.path().view(); }
@@ -154,6 +155,11 @@ Immortal<List<DiskOrigin, &DiskOrigin::open_link>> opened;
 size_t opened_count = 0;
 
 }  // namespace
+
+FileVersion version_in(const struct stat& status) {
+  return {status.st_size, to_nanoseconds(status.st_mtim), to_nanoseconds(status.st_ctim),
+          status.st_nlink};
+}
 
 void DiskOrigin::start() {
   rlimit limit{};
@@ -280,7 +286,19 @@ bool DiskOrigin::is_followed_here() const {
   return changed_in_place_ && is_open_here() && find_open(key_)->version == followed_;
 }
 
+bool DiskOrigin::was_changed_under_lock() const {
+  if (!disk_locks::may_have_been_bypassed(node_)) return false;
+  const OpenedFile* copy = signed_ ? find_open(key_) : nullptr;
+  struct stat status {};
+  if (copy == nullptr || kernel(SYS_fstat, copy->fd, &status) != 0) return false;
+  const bool was_changed = was_rewritten(*copy, status, path_.for_kernel()) ||
+                           (copy->state != State::kAsSigned && followed_ != copy->version);
+  if (was_changed) chance::note_unrepeatable();
+  return was_changed;
+}
+
 void DiskOrigin::notice_rewriting() {
+  if (was_changed_under_lock()) return;
   OpenedFile* copy = signed_ ? find_open(key_) : nullptr;
   struct stat status {};
   if (copy == nullptr || kernel(SYS_fstat, copy->fd, &status) != 0) return;
@@ -316,7 +334,7 @@ void DiskOrigin::notice_rewriting() {
 }
 
 void DiskOrigin::sign_again_if_rewritten() {
-  if (!key_is_stale_ || !is_open_here()) return;
+  if (!key_is_stale_ || !is_open_here() || was_changed_under_lock()) return;
   struct stat status {};
   Digest key{};
   const long fd = open_and_sign(path_.for_kernel(), status, key);
@@ -369,6 +387,7 @@ int64_t DiskOrigin::readable_size() const {
 }
 
 long DiskOrigin::read(MutableBytes destination, int64_t offset) {
+  if (was_changed_under_lock()) return refuse_changed_under_lock();
   OpenedFile* copy = own_copy();
   if (copy == nullptr) return -EIO;
   const int fd = copy->fd;
@@ -391,7 +410,8 @@ long DiskOrigin::read(MutableBytes destination, int64_t offset) {
     std::memcpy(&destination[done], block.data(), more);
     done += more;
   }
-  return done;
+  // The writer may have been at work meanwhile.
+  return was_changed_under_lock() ? refuse_changed_under_lock() : static_cast<long>(done);
 }
 
 std::pair<int64_t, int64_t> DiskOrigin::next_data(int64_t offset, int64_t end) const {
@@ -443,7 +463,7 @@ OpenedFile* DiskOrigin::own_copy() const {
 // Whoever asks by the path gets what this disk has, and so all the file's descriptors do.
 void DiskOrigin::follow_change_in_place(const struct stat& status) {
   OpenedFile* copy = signed_ ? find_open(key_) : nullptr;
-  if (copy == nullptr || !is_open_at(*copy, status)) return;
+  if (copy == nullptr || !is_open_at(*copy, status) || was_changed_under_lock()) return;
   copy->seen_in_era = machine().file_era;
   // The image may have followed another machine's copy, which this one's need not be like.
   if (copy->state == State::kSetAside || key_is_stale_) copy->state = State::kRewritten;

@@ -14,6 +14,9 @@
 namespace abreast::guest {
 
 class Node;
+struct FileVersion;
+
+FileVersion version_in(const struct stat& status);
 
 // A regular file is known by its path and its signature, since machines number their files
 // differently. A machine whose copy has another signature reads nothing from it, and tells its host
@@ -62,6 +65,9 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // Follows what another program has written to this machine's copy, as a descriptor does on Linux.
   // That drops the node's copy, unless the file seems only to have grown.
   void notice_rewriting();
+  // Whether this machine's copy has been changed by a writer whom one of the server's locks should
+  // have kept out. Until the server gives its locks up, that is not followed, and read() fails.
+  bool was_changed_under_lock() const;
   // Whether the latest rewriting that the image has followed was of this machine's copy.
   bool is_followed_here() const;
   // Whether it has grown since it was signed, and has not been seen to change otherwise.
@@ -97,6 +103,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   bool has_lost_path = false;      // likewise. With a whole copy, no machine looks there again
   ListLink link;                   // among those that have several names
   ListLink open_link;
+  ListLink lock_link;    // see disk_locks.cc
   ListLink rescue_link;  // among those that are being copied in or tagged: see rescue.h
 
   // The regular files that the server has open on the disk.
