@@ -209,6 +209,10 @@ struct File {
   int64_t position = 0;
   uint32_t mode = 0;
   uint32_t unused = 0;
+  uint64_t inode = 0;  // or 0, if neither this nor the times are known
+  int64_t accessed_ns = 0;
+  int64_t modified_ns = 0;
+  int64_t changed_ns = 0;
 };
 
 // The tail is the bytes.

@@ -384,6 +384,12 @@ class StoringServer(DeployTest):
         self.assertEqual(ask(self.client, closing), 0)
         self.assert_rolled_back(self.lab.deploy(storing(), *PATIENT), "left 1 of its connections")
 
+    def test_a_stored_memfd_keeps_its_number_and_its_times(self):  # bug 1040
+        status = "[*os.fstat(ledger)[:7], os.fstat(ledger).st_mtime_ns, os.fstat(ledger).st_ctime_ns]"
+        before = ask(self.client, status)
+        self.deploy(self.lab, storing())
+        self.assertEqual(ask(self.client, status), before)
+
     def test_a_stored_memfd_can_be_mapped_at_its_old_address(self):
         libc = (
             "import ctypes as c, mmap; map = c.CDLL(None).mmap;"

@@ -1,5 +1,6 @@
 #include "guest/succession/memory_files.h"
 
+#include "guest/core/clock.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/file_mappings.h"
@@ -31,7 +32,14 @@ void write(StoredFile& file, const Bequest& bequest, state::Writer& writer) {
   auto is_kept = [&](const Mapping& mapping) {
     return std::ranges::count(bequest.kept, region_of(mapping)) != 0;
   };
-  writer.add(state::File{node.size(), file.seek(0, SEEK_CUR), node.attributes().st_mode});
+  const struct stat& status = node.attributes();
+  writer.add(state::File{.size = node.size(),
+                         .position = file.seek(0, SEEK_CUR),
+                         .mode = status.st_mode,
+                         .inode = status.st_ino,
+                         .accessed_ns = to_nanoseconds(status.st_atim),
+                         .modified_ns = to_nanoseconds(status.st_mtim),
+                         .changed_ns = to_nanoseconds(status.st_ctim)});
   const MutableBytes page(machine().file_block.data(), kPageBytes);
   for (int64_t at = 0; at < node.size() && (at = node.next_data(at, node.size())) < node.size();) {
     const Mapping* kept = node.mappings().find([&](const Mapping& mapping) {
@@ -50,6 +58,12 @@ void write(StoredFile& file, const Bequest& bequest, state::Writer& writer) {
 StoredFile& restore(const state::File& form) {
   const HeldNode node(new Node(form.mode));
   check_room(node->resize(form.size));
+  if (form.inode != 0) {
+    node->take_number(form.inode);
+    node->attributes().st_atim = to_timespec(form.accessed_ns);
+    node->attributes().st_mtim = to_timespec(form.modified_ns);
+    node->attributes().st_ctim = to_timespec(form.changed_ns);
+  }
   const long fd = open_regular_file(*node, O_RDWR);
   check_room(fd);
   auto& file = static_cast<StoredFile&>(take_out(static_cast<int>(fd)));
@@ -58,8 +72,12 @@ StoredFile& restore(const state::File& form) {
 }
 
 void restore_part(StoredFile& file, const state::Record& record) {
-  if (record.tag == state::Tag::kFileData)
-    return check_room(file.node().write(record.tail, record.as<state::FileData>().offset));
+  if (record.tag == state::Tag::kFileData) {
+    const struct stat before = file.node().attributes();
+    check_room(file.node().write(record.tail, record.as<state::FileData>().offset));
+    file.node().attributes() = before;
+    return;
+  }
   const auto kept = record.as<state::KeptMemory>();
   if (!adopt_mapping(file.node(), kept.offset, kept.address, kept.bytes))
     give_up("the addresses of a memfd that the last build stored are taken");
