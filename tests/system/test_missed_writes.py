@@ -1,5 +1,7 @@
 """A write to the server's memory that takes no page fault, such as a debugger's, is in checkpoints all the same."""
 
+from pathlib import Path
+
 from support import obliging
 from support.faults import FaultTest
 
@@ -80,3 +82,22 @@ class MissedWrites(FaultTest):
         self.await_repair(lab, machine)
         self.fail_over(lab)
         self.assertEqual(obliging.ask(connection, "list(page[:3])"), [1, 0, 0])
+
+
+class Unmapping(FaultTest):
+    def test_memory_that_is_only_read_faults_only_once(self):
+        lab = self.start_lab(guest=obliging.COMMAND, cards=None, set=["checkpoint.tracking=compare"])
+        connection, pages = self.connect(lab), 4096
+        self.assertIsNone(obliging.ask(connection, f"exec('table = b\"x\" * ({pages} << 12)', globals())"))
+        status = Path(f"/proc/{lab.status()['machines']['a']['guest_pid']}/stat")
+
+        def count_faults_of_a_read():
+            for _ in range(3):
+                lab.checkpoint()
+            before = int(status.read_text().rpartition(")")[2].split()[7])
+            self.assertEqual(obliging.ask(connection, "table.count(b'x') >> 12"), pages)
+            return int(status.read_text().rpartition(")")[2].split()[7]) - before
+
+        faults = min(count_faults_of_a_read() for _ in range(3))
+        with self.known_bug(951):
+            self.assertLess(faults, pages / 2)

@@ -11,7 +11,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from lab.layout import LINK, SERVICE_PORT
+from lab.layout import ARBITER, LINK, SERVICE_PORT, port
 from lab.single_faults import wait_steady
 from support import obliging
 from support.capture import Capture
@@ -276,6 +276,17 @@ class Locks(VolumeTest):
         lab.wait_new_epoch(before)
         self.assertEqual(self.server("lock('ledger')"), "EAGAIN")
         self.assertEqual(holder("os.write(files['ledger'], b'still mine')"), 10)
+
+    def test_nor_does_one_that_hears_only_acks_and_so_goes_on_giving_the_time(self):  # bug 675
+        def deafen(lab):
+            # No bare ACK is as long. Nor can the primary put its backup out.
+            rules = f'oifname "{port("a", LINK)}" ip length > 64 drop; oifname "{port("a", ARBITER)}" drop'
+            table = f"table bridge deaf {{ chain on {{ type filter hook forward priority 0; {rules}; }}; }}"
+            before = lab.wait_protected()
+            self.assertEqual(lab.run_on("switch", ["nft", table]).returncode, 0)
+            lab.wait_new_epoch(before)
+
+        self.assert_lock_outlasts(deafen, set=["timing.peer_timeout_ms=600"])
 
     def assert_lock_outlasts(self, trouble, **options):
         lab = self.start(storage=None, **options)

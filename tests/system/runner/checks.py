@@ -16,7 +16,7 @@ CTEST_LINE = re.compile(r"Test +#\d+: (\S+) \.*[ *]*(\w.*?)(?:\n\])? +([\d.]+) s
 GTEST_CASE = re.compile(r"^\[ RUN +\] (\S+)\n(.*?)^\[ +(?:OK|FAILED|SKIPPED) +\]", re.MULTILINE | re.DOTALL)
 TEST_PROGRAMS = (
     "chain_server clock_server file_server memory_server racing_server shifted_clock "
-    "debian_linux older_linux linux_without_scan static_program threaded_server drawing_server"
+    "debian_linux older_linux linux_without_scan static_program threaded_server drawing_server sealing_plugin"
 ).split()
 CTEST_TIMEOUT_S = 1200
 SANITIZERS = ("address,undefined", "thread")
