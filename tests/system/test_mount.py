@@ -286,7 +286,8 @@ class Locks(VolumeTest):
             self.assertEqual(lab.run_on("switch", ["nft", table]).returncode, 0)
             lab.wait_new_epoch(before)
 
-        self.assert_lock_outlasts(deafen, set=["timing.peer_timeout_ms=600"])
+        # Its lease lasts, and its input is not pushed back, for as long as a mount may be silent.
+        self.assert_lock_outlasts(deafen, set=["timing.peer_timeout_ms=600", "timing.lag_limit_ms=350"])
 
     def assert_lock_outlasts(self, trouble, **options):
         lab = self.start(storage=None, **options)

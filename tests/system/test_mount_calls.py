@@ -1,5 +1,6 @@
 """Each way to read and write a file gives on a mount what it gives on a local disk, with writers on two machines."""
 
+import os
 from pathlib import Path
 
 from support.volumes import Program, VolumeTest, run
@@ -30,6 +31,18 @@ def in_file(data):
     source = os.open("source", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
     os.write(source, data)
     return source
+"""
+# By Linux's AIO, with RWF_APPEND.
+SUBMITTING = """
+import ctypes, struct
+call, context = ctypes.CDLL(None).syscall, ctypes.c_long()
+call(206, 1, ctypes.byref(context))
+def submit(data):
+    data, event = ctypes.create_string_buffer(data, len(data)), (ctypes.c_long * 4)()
+    order = struct.pack("12xIH2xIQQ24x", os.RWF_APPEND, 1, file, ctypes.addressof(data), len(data))
+    call(209, context, 1, ctypes.byref(ctypes.c_char_p(order)))
+    call(208, context, 1, 1, event, None)
+    return event[2]
 """
 READS = ["os.pread(file, 4096, 0)", "scattered()", "mapped()"]
 CACHED_READS = [
@@ -139,7 +152,39 @@ class AsOnADisk(VolumeTest):
     def test_an_append_of_256_pieces_is_whole(self):  # bug 672
         self.assertEqual(self.count_torn_lines(256), 0)
 
-    def test_an_append_of_as_many_pieces_as_linux_allows_is_whole(self):
-        torn = self.count_torn_lines(1024)
-        with self.known_bug(672):
-            self.assertEqual(torn, 0)
+    def test_an_append_of_as_many_pieces_as_linux_allows_is_whole(self):  # bug 672
+        self.assertEqual(self.count_torn_lines(1024), 0)
+
+    def test_many_pieces_are_written_once_wherever_they_lie_and_however_long(self):  # bug 672
+        writer, _, local = self.start_programs("0123456789" * 500)
+        for program in writer, local:
+            run(program, "memory = memoryview(mmap.mmap(os.open('cards', 0), 0, mmap.MAP_PRIVATE, mmap.PROT_READ))")
+            run(program, "open_at('out')")
+        for pieces in "[b'%d' % at for at in range(700)]", "[memory[at:] for at in range(4700, 5000)]", (
+            "[bytes([at % 251]) * 300 for at in range(1024)]"
+        ):
+            for write in f"os.writev(file, {pieces})", f"os.pwritev(file, {pieces}, 7)":
+                self.assertEqual(writer(write), local(write))
+                self.assertEqual(*(each("os.pread(file, 1 << 20, 0)") for each in (writer, local)))
+
+    def test_a_calls_own_flag_decides_whether_it_appends(self):  # bug 980
+        *machines, local = self.start_programs()
+        no_append = 0x20
+        for flags, offset, open_flags in ("os.RWF_APPEND", -1, 0), ("os.RWF_APPEND", 0, 0), (no_append, 1, os.O_APPEND):
+            for program in *machines, local:
+                run(program, f"open_at('cards', {open_flags})")
+            for count in range(6):
+                write = f"os.pwritev(file, [b'{count};'], {offset}, {flags})"
+                self.assertEqual(machines[count % 2](write), local(write))
+            self.assertEqual(machines[0](READS[0]), local(READS[0]))
+
+    def test_so_does_that_of_an_asynchronous_call(self):
+        *machines, local = self.start_programs()
+        for program in *machines, local:
+            run(program, SUBMITTING)
+        for count, machine in enumerate(machines):
+            self.assertEqual([each(f"submit(b'{count};')") for each in (machine, local)], [2, 2])
+        found = machines[0](READS[0])
+        self.assertEqual(local(READS[0]), b"00;1;")
+        with self.known_bug(980):
+            self.assertEqual(found, b"00;1;")

@@ -161,7 +161,7 @@ class WithoutAVolume(FolderTest):
 
     def read_beside_the_backups_writer(self, size):  # bug 741
         """The server has a lock and has read half of a file. Then a writer's machine takes over."""
-        lab = self.start_server(obliging.COMMAND, storage=None)
+        lab = self.lab = self.start_server(obliging.COMMAND, storage=None)
         client, files = self.connect(lab), self.give_each_machine_its_own_file(lab)
         for file in files.values():
             os.pwrite(file.fileno(), b"old;old;".ljust(size), 0)
@@ -184,6 +184,7 @@ class WithoutAVolume(FolderTest):
 
     def test_without_a_spare_copy_such_a_read_is_refused_by_name(self):
         self.assertEqual(self.read_beside_the_backups_writer(100 << 20), ["EIO"] * 3)
+        self.assertIn("a file that the server locked on another machine", str(self.lab.status()["refused_calls"]))
 
     def test_a_lock_on_one_of_the_machines_folders_excludes_other_programs(self):  # bug 741
         lab = self.start_server(obliging.COMMAND, storage=None)

@@ -9,9 +9,13 @@
 #include <climits>
 #include <csignal>
 #include <cstdlib>
+#include <future>
+#include <list>
 
 #include "base/error.h"
 #include "daemon/mount/cache_watch.h"
+#include "daemon/mount/caller.h"
+#include "daemon/mount/mount_point.h"
 #include "daemon/mount/read_hook.h"
 #include "protocol/mount/folder_numbers.h"
 
@@ -24,6 +28,24 @@ struct FileSystem::State {
     bool is_whole = false;
   };
 
+  struct Write {
+    fuse_req_t request;
+    uint64_t handle;
+    int64_t offset;
+    int open_flags;
+  };
+  // What its caller means by it.
+  struct Intent {
+    bool appends = false;
+    Buffer bytes;  // the request's, and then those of any further ones that the call will make
+    size_t requests_bytes = 0;
+  };
+  // The part of a thread's call that has been written, though its requests are still to come.
+  struct Advance {
+    int64_t offset = 0;  // as Linux counts
+    size_t bytes = 0;
+  };
+
   mount::Client& client;
   uint16_t volume;
   CacheWatch cache;
@@ -34,6 +56,8 @@ struct FileSystem::State {
   std::map<uint64_t, Listing> listings{};
   uint64_t listings_opened = 0;
   std::map<fuse_req_t, uint64_t> waiting_locks{};  // their calls' numbers
+  std::list<std::pair<Write, std::future<Intent>>> unclear_writes{};
+  std::map<std::pair<uint64_t, pid_t>, Advance> advances{};  // by handle and thread
 };
 
 namespace {
@@ -240,12 +264,68 @@ void write_rest(Request request, const FileCall& call, Bytes data, size_t done) 
   });
 }
 
-// The kernel's offset for O_APPEND is only a guess, so the file server finds the end.
-void write_file(Request request, Inode, const char* data, size_t bytes, off_t offset,
+// The kernel's offset for an append is only a guess, so the file server finds the end.
+FileCall call_for(const State::Write& write, bool appends) {
+  return {.kind = Kind::kWrite,
+          .handle = write.handle,
+          .offset = write.offset,
+          .flags = appends ? uint32_t{O_APPEND} : 0};
+}
+
+// On a thread of its own.
+State::Intent find_intent(pid_t thread, int open_flags, Buffer bytes) {
+  let_thread_use_volumes();
+  const Caller caller = Caller::await(thread);
+  const size_t count = bytes.size();
+  if (caller.has_many_pieces()) {
+    Buffer all = caller.gather();
+    if (all.size() > count && std::ranges::equal(bytes, Bytes(all).first(count)))
+      bytes = std::move(all);
+  }
+  return {caller.appends(open_flags), std::move(bytes), count};
+}
+
+void write_as_meant(const State::Write& write, const State::Intent& intent) {
+  const FileCall call = call_for(write, intent.appends);
+  const size_t asked = intent.requests_bytes;
+  if (intent.bytes.size() == asked) return write_rest(write.request, call, intent.bytes, 0);
+  ask(write.request, call, intent.bytes, [=](size_t count, Bytes) {
+    if (count > asked) {
+      state_of(write.request).advances[{write.handle, fuse_req_ctx(write.request)->pid}] = {
+          write.offset + static_cast<int64_t>(asked), count - asked};
+    }
+    fuse_reply_write(write.request, std::min(count, asked));
+  });
+}
+
+// Says whether it has replied.
+bool reply_if_written(const State::Write& write, size_t bytes) {
+  auto& advances = state_of(write.request).advances;
+  auto found = advances.extract({write.handle, fuse_req_ctx(write.request)->pid});
+  if (!found || found.mapped().offset != write.offset) return false;
+  State::Advance& rest = found.mapped();
+  const size_t count = std::min(bytes, rest.bytes);
+  rest = {rest.offset + static_cast<int64_t>(count), rest.bytes - count};
+  if (rest.bytes > 0) advances.insert(std::move(found));
+  fuse_reply_write(write.request, count);
+  return true;
+}
+
+void write_file(Request request, Inode, const char* data, size_t count, off_t offset,
                 fuse_file_info* file) {
-  const auto flags = static_cast<uint32_t>(file->flags);
-  write_rest(request, {.kind = Kind::kWrite, .handle = file->fh, .offset = offset, .flags = flags},
-             bytes_of_text({data, bytes}), 0);
+  const State::Write write{request, file->fh, offset, file->flags};
+  if (reply_if_written(write, count)) return;
+  const Bytes bytes = bytes_of_text({data, count});
+  const pid_t thread = fuse_req_ctx(request)->pid;
+  if (const auto caller = Caller::look_at(thread); caller && !caller->has_many_pieces())
+    return write_rest(request, call_for(write, caller->appends(file->flags)), bytes, 0);
+  try {
+    state_of(request).unclear_writes.emplace_back(
+        write, std::async(std::launch::async, find_intent, thread, file->flags,
+                          Buffer(bytes.begin(), bytes.end())));
+  } catch (const std::system_error&) {
+    fuse_reply_err(request, ENOMEM);
+  }
 }
 
 void allocate(Request request, Inode, int mode, off_t offset, off_t length, fuse_file_info* file) {
@@ -430,7 +510,10 @@ void add_calls_on_files(fuse_lowlevel_ops& on) {
   };
   on.release = [](Request request, Inode node, fuse_file_info* file) {
     if (file->fh == kHooksHandle) return void(fuse_reply_err(request, 0));
-    state_of(request).cache.note_released(node);
+    State& state = state_of(request);
+    state.cache.note_released(node);
+    // A thread that is killed in the middle of its call leaves one.
+    std::erase_if(state.advances, [&](const auto& each) { return each.first.first == file->fh; });
     ask_for_nothing(request, {.kind = Kind::kRelease, .handle = file->fh});
   };
   on.getlk = test_lock;
@@ -467,6 +550,15 @@ FileSystem::~FileSystem() {
 
 int FileSystem::fd() const {
   return fuse_session_exited(state_->session) != 0 ? -1 : fuse_session_fd(state_->session);
+}
+
+bool FileSystem::advance() {
+  state_->unclear_writes.remove_if([](auto& each) {
+    auto& [write, intent] = each;
+    if (intent.wait_for(0s) != std::future_status::ready) return false;
+    return write_as_meant(write, intent.get()), true;
+  });
+  return !state_->unclear_writes.empty();
 }
 
 void FileSystem::take_requests() {

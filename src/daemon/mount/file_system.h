@@ -25,6 +25,8 @@ class FileSystem {
   // Poll it for POLLIN while the client has room. -1 once an operator has unmounted the volume.
   int fd() const;
   void take_requests();
+  // Makes the calls that other threads have prepared. Says whether to call it again soon.
+  bool advance();
 
   struct State;
 

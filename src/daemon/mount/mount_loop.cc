@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kFindOutEvery = 250ms;
 constexpr Duration kLookForFindingsEvery = 2ms;
+constexpr Duration kLookForPreparedCallsEvery = 100us;
 
 mount::Client::Settings client_settings(const config::Config& config, wire::Ipv4Address address,
                                         const std::vector<config::Path>& volumes) {
@@ -89,8 +90,10 @@ void MountLoop::run() {
     poll_until(waits, next);
 
     auto wait = waits.begin();
+    bool is_preparing = false;
     for (Served& each : served_) {
       if ((wait++)->revents != 0) each.files->take_requests();
+      is_preparing |= each.files->advance();
     }
     if (wait->revents != 0) mount_hidden_volumes();
     const Time now = Clock::now();
@@ -100,6 +103,7 @@ void MountLoop::run() {
         client_.on_new_primary();
     }
     next = client_.advance(now);
+    if (is_preparing) next = std::min(next, now + kLookForPreparedCallsEvery);
     if (client_.is_in_use() && findings_.valid() && !tunnels_.has_primary())
       next = std::min(next, now + kLookForFindingsEvery);
     client_.is_in_use() ? tunnels_.flush() : tunnels_.hang_up();

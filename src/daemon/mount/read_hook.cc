@@ -11,19 +11,20 @@
 #include <mutex>
 
 #include "base/error.h"
+#include "daemon/mount/caller.h"
 #include "daemon/mount/mount_point.h"
 
 namespace abreast::daemon {
 namespace {
 
-// Each is a thread, which waits a round trip.
+// Each is a thread, which may wait a round trip.
 constexpr size_t kReadsAtOnce = 8;
 
 Descriptor ask_for_events(const std::filesystem::path& volume, io::MountId mount) {
-  Descriptor events(
-      or_throw(fanotify_init(FAN_CLASS_CONTENT | FAN_UNLIMITED_QUEUE | FAN_NONBLOCK | FAN_CLOEXEC,
-                             O_RDONLY | O_CLOEXEC),
-               "start fanotify"));
+  Descriptor events(or_throw(fanotify_init(FAN_CLASS_CONTENT | FAN_REPORT_TID |
+                                               FAN_UNLIMITED_QUEUE | FAN_NONBLOCK | FAN_CLOEXEC,
+                                           O_RDONLY | O_CLOEXEC),
+                             "start fanotify"));
   const Descriptor root(or_throw(open(volume.c_str(), O_PATH | O_CLOEXEC), "find the volume"));
   struct statx status {};
   statx(root.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status);
@@ -54,7 +55,7 @@ void permit_reads(const Descriptor& events, const Descriptor& stopped) {
     fanotify_event_metadata event{};
     if (read(events.get(), &event, sizeof event) != sizeof event) continue;
     const Descriptor file(event.fd);
-    learn_size(file);
+    if (!Caller::await(event.pid).reads_directly()) learn_size(file);
     const fanotify_response response{.fd = file.get(), .response = FAN_ALLOW};
     std::ignore =
         write(events.get(), &response, sizeof response);  // the reader may have been killed

@@ -1,0 +1,92 @@
+#include "daemon/mount/caller.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <atomic>
+#include <climits>
+#include <sstream>
+#include <thread>
+
+#include "base/descriptor.h"
+#include "base/time.h"
+#include "protocol/wire/file_calls.h"
+
+namespace abreast::daemon {
+namespace {
+
+constexpr long kPwritev2Of32Bits = 379;
+constexpr uint64_t kNoAppend = 0x20;  // RWF_NOAPPEND, from Linux 6.9
+// A request has 256 pages. Each piece wastes at most two, beside the 64 that a call's bytes fill.
+constexpr size_t kPiecesThatAlwaysFit = 96;
+constexpr Duration kLookAgainAfter = 20us;
+
+void warn_once() {
+  static std::atomic_flag has_warned;
+  if (has_warned.test_and_set()) return;
+  spdlog::error(
+      "This process may not read other programs' calls in /proc. Until it has CAP_SYS_PTRACE and "
+      "Yama allows that, an append by RWF_APPEND can overwrite another machine's.");
+}
+
+}  // namespace
+
+std::optional<Caller> Caller::look_at(pid_t thread) {
+  Caller caller(thread);
+  const Descriptor file(
+      open(fmt::format("/proc/{}/syscall", thread).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 256> text{};
+  if (!file || read(file.get(), text.data(), text.size() - 1) < 0) {
+    if (errno == EPERM || errno == EACCES) warn_once();
+    return caller;
+  }
+  if (std::string_view(text.data()).starts_with("running")) return std::nullopt;
+  std::istringstream words(text.data());
+  words >> caller.number_ >> std::hex;
+  for (uint64_t& argument : caller.arguments_) words >> argument;
+  return caller;
+}
+
+Caller Caller::await(pid_t thread) {
+  for (;; std::this_thread::sleep_for(kLookAgainAfter)) {
+    if (const std::optional<Caller> caller = look_at(thread)) return *caller;
+  }
+}
+
+bool Caller::reads_directly() const {
+  return number_ == SYS_read || number_ == SYS_pread64 || number_ == SYS_readv ||
+         number_ == SYS_preadv || number_ == SYS_preadv2;
+}
+
+bool Caller::appends(int open_flags) const {
+  const bool has_flags = number_ == SYS_pwritev2 || number_ == kPwritev2Of32Bits;
+  const uint64_t flags = has_flags ? arguments_[5] : 0;
+  return (flags & RWF_APPEND) != 0 || ((open_flags & O_APPEND) != 0 && (flags & kNoAppend) == 0);
+}
+
+bool Caller::has_many_pieces() const {
+  return (number_ == SYS_writev || number_ == SYS_pwritev || number_ == SYS_pwritev2) &&
+         arguments_[2] > kPiecesThatAlwaysFit && arguments_[2] <= IOV_MAX;
+}
+
+Buffer Caller::gather() const {
+  const auto fetch = [&](const iovec& own, std::span<const iovec> theirs) {
+    return std::cmp_equal(process_vm_readv(thread_, &own, 1, theirs.data(), theirs.size(), 0),
+                          own.iov_len);
+  };
+  std::vector<iovec> pieces(arguments_[2]);
+  const iovec list{reinterpret_cast<void*>(arguments_[1]), pieces.size() * sizeof(iovec)};
+  if (!fetch({pieces.data(), list.iov_len}, {&list, 1})) return {};
+  size_t total = 0;
+  for (const iovec& piece : pieces) {
+    if (piece.iov_len > wire::kMaxFileDataBytes - total) return {};
+    total += piece.iov_len;
+  }
+  Buffer bytes(total);
+  return fetch({bytes.data(), total}, pieces) ? bytes : Buffer();
+}
+
+}  // namespace abreast::daemon

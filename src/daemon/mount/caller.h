@@ -1,0 +1,41 @@
+// What a thread that waits for this mount has asked of Linux. FUSE's requests leave some of that
+// out.
+//
+// It is read from /proc, which needs CAP_SYS_PTRACE. A call by io_uring or AIO shows nothing.
+// journal/bug-980-an-append-by-a-flag-overwrote-data.md
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <optional>
+
+#include "base/bytes.h"
+
+namespace abreast::daemon {
+
+class Caller {
+ public:
+  // Nothing if the thread has yet to fall asleep, which the second waits for.
+  static std::optional<Caller> look_at(pid_t thread);
+  static Caller await(pid_t thread);
+
+  // Whether it is in a read() or the like, which asks the mount whatever Linux has cached.
+  bool reads_directly() const;
+  // For a write to a file that is open with `open_flags`.
+  bool appends(int open_flags) const;
+  // Whether Linux may cut its write into several requests, though one call could carry it.
+  bool has_many_pieces() const;
+  // All bytes of such a write, or none if they are too many or can't be read. This may wait for a
+  // page of a volume's: see let_thread_use_volumes().
+  Buffer gather() const;
+
+ private:
+  explicit Caller(pid_t thread) : thread_(thread) {}
+
+  pid_t thread_;
+  long number_ = -1;
+  std::array<uint64_t, 6> arguments_{};
+};
+
+}  // namespace abreast::daemon
