@@ -14,14 +14,38 @@ Found by: outside testing.
 | Tell Linux to drop them, by `fuse_lowlevel_notify_inval_inode`. | That call can wait for a read that the same process must answer, while it holds `/dev/fuse` open. Killed then, the process could never end. |
 | **Have Linux ask for the file's status every 50 ms.** | Chosen. Linux then takes the new size, and drops the pages if that or the time has changed. |
 
-**Fix.** [`CacheWatch`](../src/daemon/mount/cache_watch.h) does that for each open file of which Linux has cached a page. Any program's own `stat` now does the same at once.
+**First fix.** [`CacheWatch`](../src/daemon/mount/cache_watch.h) does that for each open file of which Linux has cached a page. Any program's own `stat` now does the same at once.
 Its calls wait out any outage. Had they timed out as others do, an idle program would have lost its files and locks.
 
 **Cost.** While such a file is open, an idle service with storage keeps taking checkpoints.
 
-**Open.** Such a read can still be behind by 50 ms, and a round trip for each cached file. It stays behind through an outage, if the writer keeps both size and time, as the server's stores through a mapping do until `msync`, or if the file was empty and nothing has looked at it since.
-No exact fix is possible on FUSE, by this argument. Such a read asks the mount nothing, so only the mount can make it fresh, and only before it begins. If the mount is stopped or cut off, the write must then wait for that mount, which is promised never to happen, or return while the pages are still there.
-Nor can the read be refused: one at the stale end of a file sends no request at all. Linux does ask for each `splice` if the reader has opened the file with `O_DIRECT`, but a file system can't set that flag.
-Patches for Linux that make `splice` obey direct I/O exist, but the test machine's kernel lacks them.
+That left such a read 50 ms behind. It stayed behind through an outage, if the writer kept both size and time, or if the file was empty. This entry then argued that FUSE allows no exact fix, since the read asks the mount nothing. A reviewer refuted that.
 
-**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), `test_every_read_sees_every_kind_of_write` passes, and `test_sendfile_sees_a_write_at_once` is expected to fail.
+## The second fix: a hook before each read
+
+| option | |
+|---|---|
+| A write waits briefly for the mounts to drop their pages. | Not built, since it can't be exact. A mount that is stopped outlasts any brief wait, and its machine then serves the old pages. A size can't be dropped at all, so each append of the server's would wait a round trip for any machine that merely has the file open, as `tail -f` does. And a store through a mapping is no call that could wait. |
+| **The reader waits, by fanotify's `FAN_ACCESS_PERM`.** | Chosen. No writer waits for anybody, and a stuck mount holds up only its own machine's readers, as it does for `read`. |
+
+[`ReadHook`](../src/daemon/mount/read_hook.h) is asked before every kind of read. Linux opens the file for each event, and that drops its pages. The hook then has Linux learn the size. If that can't be had, the file is said to be endless, so that the read reaches the mount and gives `EIO`.
+
+**What failed.** At first the hook asked for the size before a plain `read` too. That made two round trips of each, and `cp` never reached the end of a file that the server appended to at every checkpoint: `Settlement` timed out after 60 s. Now the hook [looks at the reader's call](bug-980-an-append-by-a-flag-overwrote-data.md).
+
+**Cost.** Each `sendfile` or `splice` takes two round trips, keeps nothing that was read ahead, and is one of at most eight at a time on its volume and machine. A plain `read` has three more requests that never leave the machine.
+These are medians of 300 calls of 4 KiB in ms, in two alternating runs each on crowded cores:
+
+| | storage | before | after |
+|---|---|---|---|
+| `sendfile` | none | under 0.01 | 4.5, 1.3 |
+| | default | under 0.01 | 31, 26 |
+| `pread` | none | 1.1, 0.6 | 2.4, 0.7 |
+| | default | 14, 11 | 14, 9 |
+
+**Open, and no fix is possible on FUSE.** Three things use Linux's cache with no request and no event before them. So only the writer could wait, which the table rules out.
+
+- `copy_file_range` cuts its count down to the last known size before the event. The bytes that it copies are exact, and so is its next call, but it can give 0 once too early.
+- `FIONREAD` has no event at all.
+- A private mapping lags as before. Linux's manual leaves it unspecified whether such a mapping sees later writes.
+
+**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), those that name this bug. All four of the hook's failed without it. `test_so_does_copy_file_range` is expected to fail.

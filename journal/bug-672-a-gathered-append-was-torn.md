@@ -6,15 +6,21 @@ Found by: outside testing.
 
 **Cause.** With direct I/O each piece takes a whole page of a FUSE request, and the mount allowed 64. Linux sent the rest as further requests, and another machine's came between.
 
-**Fix.** A request has 256 pages, the most that libfuse allows. The mount splits one only if it has more bytes than a call takes.
+**First fix.** A request has 256 pages, the most that libfuse allows. The mount splits one only if it has more bytes than a call takes.
 
-**Open.** A `writev` may have 1,024 pieces. Nothing in a request says that more of the same write follows, so the mount can neither hold it back nor refuse it.
-Writes through the page cache would gather the pieces, but there Linux ends a request at a page that is only partly known, which would tear ordinary short appends too. That was judged by reasoning, and not built, as were these:
+**What was left.** A `writev` may have 1,024 pieces. Nothing in a request says that more of the same write follows.
 
 | option | |
 |---|---|
-| After each append, the file server keeps other writers out until the mount has seen the call end, by the inode's lock. | Every append of 256 bytes or more would take a second round trip, and the server would wait for a mount that stuck in between. |
-| The mount reads the caller's arguments in `/proc`. | It would need `CAP_SYS_PTRACE`, and would miss `io_uring`. |
-| Raise `fs.fuse.max_pages_limit`, which is 256. | The one to try. It is a setting of the whole machine, exists only from Linux 6.13, and needs a later libfuse than Debian 12's. |
+| After each append, the file server keeps other writers out until the mount has seen the call end. | Not built. Every append of 256 bytes or more would take a second round trip, and the server would wait for a mount that stuck in between. |
+| Raise `fs.fuse.max_pages_limit`, which is 256. | Not tried. It is a setting of the whole machine, exists only from Linux 6.13, and needs a later libfuse than Debian 12's. |
+| Appends go through the page cache of a mount that has `sync`. Each call then ends with an `fsync`, at which the mount sends all that it has gathered. | Built, and worse. None of 100 lines was torn. But Linux caches the bytes at the offset that it has guessed, so a `sendfile` beside two appenders got 63 wrong pages of 593, against 0 of 600. Shared mappings of such a file were no longer refused, either. |
+| **The mount reads the caller's arguments.** | Chosen, once [bug 980](bug-980-an-append-by-a-flag-overwrote-data.md) needed that anyway. |
 
-**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), the append of 256 pieces passes, and that of 1,024 is expected to fail.
+**Second fix.** At the first request of a `writev` of over 96 pieces, the mount copies all of them from the caller's memory, and makes one call. It answers the later requests by itself. So a failure still leaves nothing written, and nothing is confirmed before it is safe.
+
+**Cost.** A thread for each such call. It is also quicker by up to seven round trips.
+
+**Open.** A write by `io_uring` or AIO doesn't show its arguments, as that entry explains. The only way that needs none is the third above.
+
+**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), those that name this bug. The append of 1,024 pieces failed before.

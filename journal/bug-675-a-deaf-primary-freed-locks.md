@@ -13,4 +13,5 @@ To send signs to the backup as well would not do, since all input is numbered by
 
 **Tests.** [mount_gateway_test.cc](../src/io/mount/mount_gateway_test.cc) holds the primary deaf for a second.
 `test_a_primary_that_has_gone_deaf_frees_no_other_machines_lock` in [test_mount.py](../tests/system/test_mount.py) was meant to force the race with a long `peer_timeout_ms`, but passes without the fix too.
-Probably a deaf primary's TCP stops sending once its window is full, so how many batches reach the backup is chance.
+A thread in the server showed why: the guests' time stopped within 0.2 s of the cut. The primary's TCP gets no ACKs, and it pushes input back once its backup lags by twice `lag_limit_ms`.
+So the next test there lets bare ACKs through, and raises that limit. Without the fix it failed in 6 runs of 6, and with it passed in 5 of 5.

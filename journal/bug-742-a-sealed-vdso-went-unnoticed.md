@@ -17,3 +17,4 @@ Found by: outside testing, by reading.
 No kernel that seals the vDSO by itself was at hand.
 
 **Test.** `ALibraryGetsTheServicesClocksWhereTheVdsoIsSealed` in [libraries_test.cc](../tests/guest/libraries_test.cc). A plugin seals the guest's vDSO by `mseal` before the runtime starts.
+[test_go.py](../tests/system/test_go.py) does the same to a real etcd, through a failover, with the service's clock a day ahead of the kernel's. Without the copy, etcd's answers had the kernel's date.
