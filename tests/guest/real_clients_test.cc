@@ -15,7 +15,8 @@ using testing::IsEmpty;
 constexpr uint8_t kFailure = wire::Batch::kResend | wire::Batch::kTableIsKnown;
 
 struct RealClient : testing::Test, Session {
-  RealClient() : Session(sample_options(Inject::kNone)) {}
+  explicit RealClient(const GuestProcess::Options& options = sample_options(Inject::kNone))
+      : Session(options) {}
 
   std::vector<wire::Incarnation> closed_by_reset(const Client& sender, int32_t from_next) {
     wire::Segment reset = sender.segment(wire::kRst);
@@ -95,6 +96,8 @@ TEST_F(RealClient, MaySendItsFinIntoAShutWindow) {
 // A client with timestamps, whose clock ticks each millisecond, dials again from its port.
 class Redial : public RealClient {
  protected:
+  using RealClient::RealClient;
+
   void SetUp() override {
     again.tuple = old.tuple;
     again.next = old.next + 1'000'000;
@@ -106,11 +109,14 @@ class Redial : public RealClient {
 
   // Gives the connections that ended.
   std::vector<wire::Incarnation> dial(Client& dialler, int32_t clocks_error_ms = 0) {
+    return send_syn(dialler, clocks_error_ms).closed;
+  }
+  Output send_syn(Client& dialler, int32_t clocks_error_ms = 0) {
     wire::Segment syn = dialler.segment(wire::kSyn);
     const int64_t clock_ms = (guest.now_ns() - kFirstStampNs) / 1'000'000 + 77'000;
     syn.timestamps = {.value = static_cast<uint32_t>(clock_ms + clocks_error_ms)};
     dialler.queue(syn);
-    return dialler.run().closed;
+    return dialler.run();
   }
 
   Client old{guest, 2};
@@ -168,6 +174,32 @@ TEST_F(Redial, GoesOnIfTheOldConnectionEndsDuringItsHandshake) {
   ASSERT_EQ(output.packets.size(), 1U);
   EXPECT_TRUE(output.packets[0].segment.has(wire::kSyn));
   EXPECT_EQ(output.packets[0].record.flags, 0);
+  again.next = again.next + 1;
+  EXPECT_EQ(again.ask("hello"), "hello\n");
+}
+
+class RedialAtAFullTable : public Redial {  // bug 954
+ protected:
+  RedialAtAFullTable() : Redial(with_room_for_two()) {}
+
+  static GuestProcess::Options with_room_for_two() {
+    auto options = sample_options(Inject::kNone);
+    options.limits[Limit::kConnections] = 2;
+    return options;
+  }
+};
+
+TEST_F(RedialAtAFullTable, IsChallengedAfterAFailureToo) {
+  guest.run(kFailure);
+  guest.wait(1s);
+  const Output output = send_syn(again);
+  EXPECT_THAT(output.closed, IsEmpty());
+  ASSERT_EQ(output.packets.size(), 1U);
+  EXPECT_EQ(output.packets[0].record.incarnation, 2U);
+  EXPECT_EQ(output.packets[0].segment.flags, wire::kAck);
+  old.send({}, wire::kRst);
+  guest.run();
+  dial(again);
   again.next = again.next + 1;
   EXPECT_EQ(again.ask("hello"), "hello\n");
 }

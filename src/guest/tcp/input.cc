@@ -42,12 +42,13 @@ void take_timestamp(Connection& connection, const Segment& segment) {
   noted(connection).echo = segment.stale ? wire::Timestamps::kNoEcho : *timestamp;
 }
 
-void open_connection(Stack& stack, const Segment& syn, wire::Incarnation incarnation) {
+// Says whether it has opened one.
+bool open_connection(Stack& stack, const Segment& syn, wire::Incarnation incarnation) {
   Listener* listener = stack.ports.find(syn.tuple);
-  if (listener == nullptr) return reset_stray(stack, syn);
+  if (listener == nullptr) return reset_stray(stack, syn), false;
   Connection* connection =
       listener->turns_away() ? nullptr : stack.table.add(syn.tuple, incarnation);
-  if (connection == nullptr) return;
+  if (connection == nullptr) return false;
   connection->next_hop = syn.next_hop;
   connection->has_timestamps = syn.timestamp().has_value();
   connection->permits_sack = syn.options().syn.permits_sack != 0;
@@ -57,6 +58,7 @@ void open_connection(Stack& stack, const Segment& syn, wire::Incarnation incarna
   Focus focus(*connection);
   handshake::answer_syn(*connection, syn);
   stack.timers.arm_for_transmission(*connection);
+  return true;
 }
 
 // Whether the client seems to have given the connection up, with a RST that died with the primary.
@@ -77,20 +79,24 @@ bool seems_to_supersede(const Segment& syn, Connection& existing) {
 
 // A SYN that is challenged is never answered later. The client's RST has closed its entry in any
 // NAT on the way, and only another SYN opens one. A forger may know the client's clock, so a SYN
-// that seems to supersede a connection opens a successor beside it, and ends nothing.
+// that seems to supersede a connection opens a successor beside it, and ends nothing. If there is
+// no room for that, it is challenged like any other.
 void receive_syn(Stack& stack, const Segment& syn, wire::Incarnation incarnation,
                  Connection* existing) {
   if (existing != nullptr) {
     const ControlBlock& block = existing->block;
     const bool is_new =
         block.in_time_wait() || (incarnation != 0 && seems_to_supersede(syn, *existing));
-    if (!is_new && !block.is_syn_received()) return challenge(*existing);
+    if (!block.is_syn_received() && !block.in_time_wait()) {
+      if (!is_new || !open_connection(stack, syn, incarnation)) challenge(*existing);
+      return;
+    }
     Focus focus(*existing);
     if (!is_new) {
       if (syn.sequence + 1 == block.received_end) take_timestamp(*existing, syn);
       return retransmit(*existing);
     }
-    if (block.in_time_wait() || block.is_syn_received()) existing->abort(0, false);
+    existing->abort(0, false);
   }
   if (incarnation != 0) open_connection(stack, syn, incarnation);
 }
