@@ -177,8 +177,9 @@ class UnlikeJoiner(LastCopyTest):
     def test_a_primary_that_once_missed_a_file_is_a_twin_after_a_switchover(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         folder.chmod(0o755)
-        (folder / "rates").write_bytes(bytes(12 << 20))
-        settings = ["guest.files_mib=1"]
+        with (folder / "rates").open("wb") as rates:
+            rates.truncate(160 << 20)  # so that the image has no room for a copy
+        settings = ["guest.files_mib=1", "guest.memory_mib=128"]
         lab = self.start_lab(guest=["tests/file_server"], mode="periodic", set=settings)
         client = self.connect(lab, timeout_s=20, port=7000)
         other = lab.kill("backup")["primary"]
