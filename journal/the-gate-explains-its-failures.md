@@ -108,7 +108,7 @@ Both `Hogs` tests failed too: the flood left 564 MiB where under 545 are allowed
 A reviewer read the changed tests, and these objections are open:
 
 - The new excuse in the oracle's `before_discarding_state` matches bug 221, and probably hides it.
-- `test_a_primary_that_once_missed_a_file_is_a_twin_after_a_switchover` no longer reaches its subject. It needs a file larger than `memory_mib`.
+- `test_a_primary_that_once_missed_a_file_is_a_twin_after_a_switchover` no longer reached its subject. **Mended:** its file is now larger than `memory_mib`, and it fails without the fix of bug 120.
 - No real Go guest is tried with a sealed vDSO. (One has been since: see [bug 742](bug-742-a-sealed-vdso-went-unnoticed.md).)
 - `only_unwitnessed_disk_is_left`, and the exemption of every RST in `replays.cc`, are too wide.
 - The gate of rule 25 now catches three planted bugs before the oracle can. One should disable that gate too.
