@@ -118,6 +118,8 @@ void send_body(LinkPort& link, const Message& message, const T& body, Channel us
   } else if constexpr (kIsList<T>) {
     const auto& [items] = body;
     send(channel, sizeof items.front(), bytes_of_all(items));
+  } else if constexpr (std::is_same_v<T, Summons>) {
+    send(channel, Summons::kBallastBytes, Buffer(Summons::kBallastBytes));
   } else if constexpr (std::is_empty_v<T>) {
     send(channel, 0);
   } else {

@@ -246,7 +246,13 @@ struct FeedOffer {
 };
 
 // From a spare to a standby: it can't pair with this epoch's primary. See standby.h.
-struct Summons {};
+//
+// A claim strands the requests that the primary holds, and is worth that only if the claimant can
+// pair. So a summons is too large to arrive in time by a path that could carry no image. Its
+// ballast means nothing, and fits into TCP's first flight, so that distance doesn't delay it.
+struct Summons {
+  static constexpr size_t kBallastBytes = 12 << 10;
+};
 
 // From either.
 
