@@ -73,6 +73,11 @@ sim_catches(early_input_fed "P6: . threw away the only state" --runs 3000 ${stor
 sim_catches(early_release "P1: port [0-9]+ was sent (bytes|part of a connection)" --runs 1500)
 set(trio --set machines=3 --set "weather=single faults" --set pause_when_alone=false)
 sim_catches(alone_beside_a_spare "assertion: .: Rule 25" --runs 1500 ${trio})
+sim_catches(gate_stands_open "rule 20: . released alone" --runs 1500 ${trio})
+sim_catches(summons_has_no_ballast "P3"
+  --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/joiner_on_thin_link/1.script)
+sim_catches(stuck_guest_given_up "rule 21"
+  --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/stuck_standby_beside_dead_primary/in_memory.script)
 sim_catches(standby_never_summoned "rule 20" --runs 6000 ${trio})
 sim_catches(standby_never_rejoins "rule 20"
   --runs 300 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/spare_dies_in_pairing/2.script)

@@ -246,7 +246,8 @@ void Oracle::on_revival() {
 
 void Oracle::before_discarding_state(const Host& host) {
   // One that was asked to stop may go if its disk has the state, or a primary that put it out.
-  const bool is_on_disk = record_.disk_of(host.name()) != nullptr && host.disk().is_intact();
+  const bool disk_counts = record_.disk_of(host.name()) != nullptr;
+  const bool is_on_disk = disk_counts && host.disk().is_intact();
   const bool is_with_primary = standby() == &host && primary() != nullptr;
   const bool has_sound_spare = world_.hosts.size() > 2 && !world_.faults->may_overlap();
   world_.require(!(is_with_primary && host.stopping() && has_sound_spare) ||
@@ -259,8 +260,11 @@ void Oracle::before_discarding_state(const Host& host) {
   // A joiner may have asked in vain just before a primary's last request put it in the record.
   bool is_last = (primary() == &host && partner() == nullptr) ||
                  (partner() == &host && primary() == nullptr && backup_knows_its_place_);
-  world_.require(!is_last, "P6: {} threw away the only state there was", host.name());
-  world_.require(standby() != &host || !backup_knows_its_place_ || host.guest_has_hung(),
+  // Rule 26: a standby may give up a guest that has hung only because its disk has the state.
+  const bool relies_on_disk = standby() == &host && host.guest_has_hung() && disk_counts;
+  world_.require(!is_last || (relies_on_disk && is_on_disk),
+                 "P6: {} threw away the only state there was", host.name());
+  world_.require(standby() != &host || !backup_knows_its_place_ || relies_on_disk,
                  "rule 21: {} threw its state away while the record counted on it", host.name());
 }
 

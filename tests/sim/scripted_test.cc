@@ -114,8 +114,7 @@ TEST(Scripted, AndOneThatDiesJustBeforeItWouldEnd) {
 }
 
 TEST(Scripted, NorDoesAStandbyGiveUpAStuckGuestThatHasTheLastState) {
-  const std::string failure = failure_of("stuck_standby_beside_dead_primary", kStateIsThrownAway);
-  support::known_bug(842, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("stuck_standby_beside_dead_primary");
 }
 
 TEST(Scripted, AStandbyThatIsAskedToStopStaysUntilAColdSpareHasJoined) {
@@ -277,7 +276,11 @@ TEST(Scripted, NorByABackupThatDiesSoonAfterOtherTrouble) {
 }
 
 TEST(Scripted, AThinLinkBetweenThreeMachinesStallsNobodyForTwoSeconds) {
-  const std::string failure = failure_of("joiner_on_thin_link", kClientStalls);
+  expect_to_pass("joiner_on_thin_link");
+}
+
+TEST(Scripted, NorDoesAClaimThatComesLate) {
+  const std::string failure = failure_of("late_claim", kClientStalls);
   support::known_bug(178, [&] { EXPECT_EQ(failure, ""); });
 }
 

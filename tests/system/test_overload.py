@@ -62,13 +62,21 @@ class Overload(FaultTest):
         self.assertEqual(after["reason"], "the primary's guest is much slower than the backup's")
 
     def test_a_large_guest_keeps_its_backup_where_writes_are_found_by_comparing(self):
+        status = self.status_after_comparing()
+        self.assertEqual((status["protected"], status["epoch"]), (True, 1), status["note"])
+
+    def test_and_so_does_one_whose_runtime_is_too_old_to_unmap_its_pages(self):
+        status = self.status_after_comparing(plant="runtime_cannot_unmap")
+        with self.known_bug(71):
+            self.assertEqual((status["protected"], status["epoch"]), (True, 1), status["note"])
+
+    def status_after_comparing(self, **options):
         """As before Linux 6.7. An eighth of the main load's guest, and of the usual limits."""
         settings = ["checkpoint.tracking=compare", "timing.hold_limit_ms=75", "timing.lag_limit_ms=10"]
-        lab = self.start_lab(cards=1 << 21, fill=True, set=settings, unprotected=True)
+        lab = self.start_lab(cards=1 << 21, fill=True, set=settings, unprotected=True, **options)
         with self.load_through_an_outage(lab, duration=6):
             pass
-        status = lab.status()
-        self.assertEqual((status["protected"], status["epoch"]), (True, 1), status["note"])
+        return lab.status()
 
     def test_a_partition_is_not_blamed_on_the_guests_writes(self):
         lab = self.start_lab(link_rtt=10)

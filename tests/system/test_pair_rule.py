@@ -172,3 +172,18 @@ class PairRule(FaultTest):
                 status = lab.wait_for("a new pair", lambda now: now["protected"] and now["epoch"] > before["epoch"])
                 self.assertEqual(status["machines"][backup]["guest_pid"], guest)
                 time.sleep(0.5)
+
+    def test_without_storage_it_keeps_even_a_guest_that_is_stuck(self):
+        lab = self.start_lab(storage="none", set="service.when_alone=pause")
+        with self.load_through_an_outage(lab):
+            wait_steady(lab)
+            before = lab.status()
+            backup = before["backup"]
+            lab.fault("pause-guest backup")
+            lab.wait_for("a stuck standby", lambda now: "Its guest is stuck" in now["machines"][backup]["note"])
+            lab.fault(f"kill {before['primary']}")
+            lab.fault("resume")
+            lab.wait_for("a takeover", lambda now: now["primary"] == backup)
+            lab.fault("restart")
+            status = lab.wait_protected()
+            self.assertEqual(status["machines"][backup]["guest_pid"], before["machines"][backup]["guest_pid"])

@@ -194,10 +194,6 @@ bool ArbiterSession::is_cut_off(Duration interval) const {
   return clocks_.now > answered_at_ + interval + kElectionTakes;
 }
 
-bool ArbiterSession::is_long_silent(Duration interval) const {
-  return silent_for() > interval + kElectionTakes;
-}
-
 bool ArbiterSession::is_unreliable(Duration interval) const {
   return is_out_of_touch(interval) || clocks_.now < unreliable_until_;
 }

@@ -59,8 +59,6 @@ class ArbiterSession {
   bool is_cut_off(Duration interval) const;
   // Or they have lately been late again and again. A takeover might then not be in time.
   bool is_unreliable(Duration interval) const;
-  // silent_for() is longer than such writes and an election would explain.
-  bool is_long_silent(Duration interval) const;
 
   // Keeps writing, at least every `interval`.
   void advance(Duration interval);

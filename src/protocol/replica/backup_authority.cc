@@ -160,11 +160,13 @@ void Backup::exchange_places() {
 }
 
 // It keeps its guest for as long as the record counts on that. A guest that is stopped may run
-// again, but one that has kept a standby from joining must make way for another.
+// again. One that has kept a standby from joining makes way for another, if the disk has its state.
 void Backup::step_aside(const std::string& why) {
-  const bool cannot_rejoin =
-      guest_was_stopped_ && heartbeat_.enrolled == 0 && switched_over_at_ == Time::min();
-  if (!replica_.session->record().stands_by(replica_.self) || unlike_twin_ || cannot_rejoin) {
+  const Record& record = replica_.session->record();
+  const bool makes_way = guest_was_stopped_ && heartbeat_.enrolled == 0 &&
+                         switched_over_at_ == Time::min() &&
+                         record.disk_of(replica_.settings.name) != nullptr;
+  if (!record.stands_by(replica_.self) || unlike_twin_ || makes_way) {
     replica_.guest_has_never_run = installer_.confirmed() == 0 && !guest_was_stopped_;
     return become(RoleName::kSpare, why);
   }

@@ -63,7 +63,7 @@ Time Node::advance_role() {
   if (replica_.canvass.notice_is_due()) replica_.canvass.post_notice(testify());
   if (!replica_.join_epoch) replica_.canvass.introduce(replica_.self);
   replica_.disk.set_unwitnessed(replica_.session &&
-                                replica_.session->is_long_silent(replica_.settings.touch_interval));
+                                replica_.session->is_cut_off(replica_.settings.touch_interval));
   replica_.disk.advance();
   replica_.crash_trial.on_saved(replica_.disk.saved().position.batch);
   if (replica_.session) replica_.session->note_saved(replica_.disk.saved().position);

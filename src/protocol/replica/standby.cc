@@ -197,7 +197,8 @@ void Standby::rejoin() {
   replica_.environment.dial(session_.record().primary.address);
 }
 
-// An install needs a guest that is parked, with no batch ahead of it.
+// An install needs a guest that is parked, with no batch ahead of it. A stuck one may yet run
+// again, so it is given up only if the disk has its state too (rule 26).
 void Standby::bring_guest_to_rest() {
   if (!parking_since_) {
     parking_since_ = replica_.clocks.awake;
@@ -207,9 +208,14 @@ void Standby::bring_guest_to_rest() {
   }
   if (guest_.parked()) {
     guest_.resume();
-  } else if (replica_.clocks.awake > *parking_since_ + kGuestParksWithin) {
+  } else if (guest_is_stuck() && disk_counts()) {
     become(RoleName::kSpare, "The guest is stuck, so this replica joins with a new one.");
   }
+}
+
+bool Standby::guest_is_stuck() const {
+  return parking_since_ && !guest_is_at_rest() &&
+         replica_.clocks.awake > *parking_since_ + kGuestParksWithin;
 }
 
 void Standby::on_guest_output(const Output& output) {
@@ -266,6 +272,11 @@ void Standby::describe(Status& status) const {
   status.role = "standby";
   status.note = fmt::format("Keeping its state until {} has a backup or serves alone.",
                             session_.record().primary.name);
+  if (guest_is_stuck()) {
+    status.note +=
+        " Its guest is stuck, so it can't join. Let that run again, or start a third machine. To "
+        "restart this replica gives its state up.";
+  }
 }
 
 }  // namespace abreast::replica

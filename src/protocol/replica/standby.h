@@ -61,6 +61,7 @@ class Standby : public Role {
     return guest_.parked() && guest_.consumed() == guest_.last_fed();
   }
   void bring_guest_to_rest();
+  bool guest_is_stuck() const;  // on its way there
   bool disk_counts() const { return session_.record().disk_of(replica_.settings.name) != nullptr; }
   void ask_after_joiner();
   bool on_welcome(const Welcome& welcome);

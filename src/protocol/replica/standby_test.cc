@@ -353,6 +353,31 @@ TEST_F(StandbyOfAPairThatPauses, StillHasTheStateIfThePrimaryDiesDuringThatJoin)
   EXPECT_EQ(b().guests_started, 1);
 }
 
+TEST_F(StandbyOfAPairThatPauses, KeepsAGuestThatHangsSinceThatMayYetHaveTheLastState) {
+  put_backup_out();
+  b().guest_hung = true;
+  pair.run(10s);
+  ASSERT_EQ(b().guests_started, 1);
+  EXPECT_THAT(b().status().note, testing::HasSubstr("Its guest is stuck"));
+  pair.kill('A');
+  b().guest_hung = false;
+  ASSERT_TRUE(pair.run_until([&] { return record().primary.name == "B"; }, 5s));
+  pair.restart('A');
+  ASSERT_TRUE(pair.run_until_protected());
+  EXPECT_LT(wait_for_answer(), 100ms);
+}
+
+TEST_F(StandbyOfAPairThatPauses, AndOneThatIsFoundStoppedAsItJoins) {
+  put_backup_out();
+  b().image_held = true;
+  ASSERT_TRUE(pair.run_until([&] { return b().status().role == "joining"; }));
+  b().node().on_image(ImageEvent::kGuestStopped, 0);
+  ASSERT_TRUE(pair.run_until([&] { return b().status().role != "joining"; }));
+  b().image_held = false;
+  ASSERT_TRUE(pair.run_until_protected());
+  EXPECT_EQ(b().guests_started, 1);
+}
+
 TEST_F(StandbyOfAPairThatPauses, EndsWhenItIsAskedToIfNoOtherMachineJoins) {
   start(Warmth::kNone);
   b().node().leave();

@@ -729,7 +729,7 @@ TEST_F(SickMachine, BackupKeepsItsPlaceThroughOneLongCopy) {
   a().copy_held = true;
   send("?");
   pair.run(700ms);
-  support::known_bug(7, [&] { EXPECT_EQ(epoch(), 1U); });
+  EXPECT_EQ(epoch(), 1U);
 }
 
 TEST_F(SickMachine, PrimaryThatPausesIsReplacedAsQuicklyThoughItHasPausedBefore) {
