@@ -191,6 +191,8 @@ sim_catches(flooding_taken_for_granted "hearing" --runs 6000)
 sim_catches(mute_backup_trusted "P3" --runs 9000)
 sim_catches(put_out_without_evidence "P6: a single fault lost" --runs 60000 --sick ${bare_pair})
 sim_catches(arp_proves_a_card "P6: a single fault lost" --runs 60000 --sick ${bare_pair})
+sim_catches(late_answer_excuses_pings "P6: a single fault lost"
+  --runs 1000 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/failed_card/late_answer.script)
 sim_catches(backups_ip_untested "P6: a single fault lost" --runs 60000 --sick ${bare_pair})
 sim_catches(dying_primary_copied "(P3: session [0-9]+ was reset|P6: a single fault lost)"
   --runs 30000 --sick)

@@ -345,9 +345,7 @@ TEST(Scripted, ARecoveryWhoseClaimIsForgottenKeepsItsGuest) {
 }
 
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
-  const std::string failure =
-      failure_of("failed_card", "P6: a single fault lost the service's state");
-  support::known_bug(9, [&] { EXPECT_EQ(failure, ""); });
+  expect_to_pass("failed_card");
 }
 
 }  // namespace

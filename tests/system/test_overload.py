@@ -66,14 +66,14 @@ class Overload(FaultTest):
         self.assertEqual((status["protected"], status["epoch"]), (True, 1), status["note"])
 
     def test_and_so_does_one_whose_runtime_is_too_old_to_unmap_its_pages(self):
-        status = self.status_after_comparing(plant="runtime_cannot_unmap")
+        status = self.status_after_comparing(cards=1 << 22, plant="runtime_cannot_unmap")
         with self.known_bug(71):
             self.assertEqual((status["protected"], status["epoch"]), (True, 1), status["note"])
 
-    def status_after_comparing(self, **options):
+    def status_after_comparing(self, cards=1 << 21, **options):
         """As before Linux 6.7. An eighth of the main load's guest, and of the usual limits."""
         settings = ["checkpoint.tracking=compare", "timing.hold_limit_ms=75", "timing.lag_limit_ms=10"]
-        lab = self.start_lab(cards=1 << 21, fill=True, set=settings, unprotected=True, **options)
+        lab = self.start_lab(cards=cards, fill=True, set=settings, unprotected=True, **options)
         with self.load_through_an_outage(lab, duration=6):
             pass
         return lab.status()

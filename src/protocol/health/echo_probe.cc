@@ -159,7 +159,7 @@ bool EchoProbe::primary_loses_pings() const {
 }
 
 std::optional<Time> EchoProbe::primary_unanswered_since() const {
-  const bool awaits = is_recent(answered_at_, clocks_.awake) && !gateway_.is_behind_a_queue() &&
+  const bool awaits = is_recent(answered_at_, clocks_.awake) &&
                       static_cast<uint16_t>(pings_ - answered_sequence_) >= kLostPingsThatCount;
   return awaits ? std::optional(answered_at_) : std::nullopt;
 }
@@ -174,8 +174,7 @@ bool EchoProbe::primary_passes_all() const {
 }
 
 bool EchoProbe::primary_passes_only_some() const {
-  return is_recent(answered_at_, clocks_.awake) && !gateway_.is_behind_a_queue() &&
-         !primary_passes_all();
+  return is_recent(answered_at_, clocks_.awake) && !primary_passes_all();
 }
 
 // One that stutters hardly pings.

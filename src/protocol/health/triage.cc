@@ -303,13 +303,21 @@ void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
                              symptoms->link_queueing < gateway_.most_queueing() * 3 / 2;
   if (!has_own_queue || now < unpaired_at_ + tuning::kNewPairDrainsWithin) unqueued_at_ = now;
   has_runaway_ = symptoms && symptoms->has_runaway;
+  // One late answer passes for a queue. But a queue holds up ARP too, so it excuses no ping once
+  // all the quick probes of a silence have been answered.
+  const ArpProbe* gateway = gateway_.gateway();
+  const bool is_silent = now > partner_heard_at_ + settings_.peer_timeout;
+  const bool arp_has_passed =
+      is_silent && gateway != nullptr &&
+      gateway->shortfall_since(in_touch_at_ + settings_.peer_timeout / 2) <= 0;
+  const bool pings_count = symptoms && (arp_has_passed || !gateway_.is_behind_a_queue());
   // A policer lets the first of the quick pings pass.
-  const bool none_passed = symptoms && now > partner_heard_at_ + settings_.peer_timeout &&
+  const bool none_passed = pings_count && is_silent &&
                            symptoms->pings_unanswered_since.value_or(now) <
                                partner_heard_at_ + settings_.peer_timeout / 2;
   doubts_ip_ = symptoms && ((symptoms->loses_pings && !partners_card_is_worse()) || none_passed);
   // But it has no say in what passes between the replicas.
-  loses_ip_ = symptoms && symptoms->lacks_an_echo && cross_check_.has_lost_some(in_touch_at_) &&
+  loses_ip_ = pings_count && symptoms->lacks_an_echo && cross_check_.has_lost_some(in_touch_at_) &&
               !partners_card_is_worse();
   if (!symptoms || !symptoms->backup_must_go) {
     verdict_since_.reset();
