@@ -62,21 +62,22 @@ class Overload(FaultTest):
         self.assertEqual(after["reason"], "the primary's guest is much slower than the backup's")
 
     def test_a_large_guest_keeps_its_backup_where_writes_are_found_by_comparing(self):
-        status = self.status_after_comparing()
-        self.assertEqual((status["protected"], status["epoch"]), (True, 1), status["note"])
-
-    def test_and_so_does_one_whose_runtime_is_too_old_to_unmap_its_pages(self):
-        status = self.status_after_comparing(cards=1 << 22, plant="runtime_cannot_unmap")
-        with self.known_bug(71):
-            self.assertEqual((status["protected"], status["epoch"]), (True, 1), status["note"])
-
-    def status_after_comparing(self, cards=1 << 21, **options):
         """As before Linux 6.7. An eighth of the main load's guest, and of the usual limits."""
         settings = ["checkpoint.tracking=compare", "timing.hold_limit_ms=75", "timing.lag_limit_ms=10"]
-        lab = self.start_lab(cards=cards, fill=True, set=settings, unprotected=True, **options)
+        lab = self.start_lab(cards=1 << 21, fill=True, set=settings, unprotected=True)
         with self.load_through_an_outage(lab, duration=6):
             pass
-        return lab.status()
+        status = lab.status()
+        self.assertEqual((status["protected"], status["epoch"]), (True, 1), status["note"])
+
+    def test_nor_does_a_runtime_that_is_too_old_to_unmap_its_pages_slow_the_clients(self):
+        """An eighth of the main load's guest."""
+        settings = ["checkpoint.tracking=compare"]
+        lab = self.start_lab(cards=1 << 21, fill=True, set=settings, plant="runtime_cannot_unmap")
+        with self.load_through_an_outage(lab, duration=3) as load:
+            pass
+        with self.known_bug(71):
+            self.assertLess(load.result["p99_ms"], 20)
 
     def test_a_partition_is_not_blamed_on_the_guests_writes(self):
         lab = self.start_lab(link_rtt=10)
