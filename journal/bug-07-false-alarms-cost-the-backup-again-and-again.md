@@ -34,6 +34,19 @@ The test of the fast profile's false alarms now [allows for the pauses that are 
 **Cost.** When a backup's process is stopped, or dies within 30 s of a pause, clients wait for up to 400 ms and not 100. If only the link fails in those 30 s, the backup may be the one to stay. Heartbeats and acks are 8 bytes longer, and the link has a new version.
 
 **Test.** In [`triage_test.cc`](../src/protocol/replica/triage_test.cc): `FirstPauseOfABackupWhoseMachineStillAnswersIsBorne`, `PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver` and `PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup`. The first is also in [`test_sick_machines.py`](../tests/system/test_sick_machines.py).
-The simulator has `sim_catches_held_up_backup_dropped` and `_starved_copier_blames_link`. A first pause of 150 ms [is now borne](a-hiccup-costs-no-copy.md). `BackupKeepsItsPlaceThroughOneLongCopy` is expected to fail, as are the two system tests of the link port alone. With 70% loss the backup sometimes wins by chance, so the second has a port that is dead.
+The simulator has `sim_catches_held_up_backup_dropped` and `_starved_copier_blames_link`. A first pause of 150 ms [is now borne](a-hiccup-costs-no-copy.md). [So is a long copy](one-large-write-cost-a-copy.md), as `BackupKeepsItsPlaceThroughOneLongCopy` shows. The two system tests of the link port alone are expected to fail. With 70% loss the backup sometimes wins by chance, so the second has a port that is dead.
+
+## A second path, tried by routes
+
+A reviewer proposed to carry the link over the clients' network when a port fails. To see what that would gain, a script moved both machines' routes there, some time after the primary's link port had died. One run each, at 2,000 requests a second:
+
+| the routes moved after | `when_alone` | released alone | longest stall |
+|---|---|---|---|
+| 0.11 s, and 0.15 s | `serve` | nothing, and the pair stayed whole | 0.17 and 0.21 s |
+| 0.20 s | `serve` | 185 kB, until the backup had joined again | 0.27 s |
+| 0.15 s, and 0.20 s | `pause` | nothing | 0.42 and 0.38 s |
+
+So it works where there are two cards, and something moves the route before the backup is put out. That is what a bond of two ports does, which [the proof](what-two-machines-cannot-decide.md) leaves to the operator.
+Abreast itself has no address on the clients' network, may not change routes, and has one `link.address` in the record. It would take a setting, a key in the record and a second listener, which is a feature, and was not built. With one card the proof stands as it is.
 
 Found by: outside testing.

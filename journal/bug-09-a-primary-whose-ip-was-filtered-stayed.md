@@ -51,8 +51,17 @@ If the backup bounces none of its pings in time, a primary that loses only some 
 A lossy backup also puts a sound primary out if the gateway drops one of that primary's quick pings, as said above. `LossyBackupIsDroppedThoughTheGatewayLimitsPings` is expected to fail.
 And with a primary that stood still for 60 ms as it was cut off, 1 takeover of 12 still took 750 ms. That try was not traced. One way is that the lease ends while the pings are being bounced. That is fixed: a primary vouches only if it has seen them leave within its lease. `OrIfItsLeaseEndsWhileItIsBouncingThem` shows it.
 
-In the simulator's seed 134262647102271, with the fast profile and clients 20 ms away, a primary dropped its sound backup 19 ms after its own card had failed, and then died with the state. Why it took itself for well was not traced, nor whether that card still passed ARP.
-`APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+In the simulator's seed 134262647102271, with the fast profile and clients 20 ms away, a primary dropped its sound backup 19 ms after its own card had failed, and then died with the state. The next section has its likely cause.
+
+## One late answer excused all lost pings
+
+The two scripts of `failed_card` lost the state with 12 of 6,000 seeds. In each the primary's card passed ARP and no IP. Nine were traced. In eight, one of the gateway's answers had come late by way of the flood of `service.both_hear`.
+That passes for a queue until the next is timed, which can take 0.7 s, and a queue excused every lost ping. A router that is slow over one request would do the same, so this may be the try on crowded cores too. That is a guess.
+
+**Fix.** A queue holds up ARP as well. So it excuses no ping once all the quick probes of that silence have been answered. No frame is added.
+Eleven of the twelve seeds then passed. With a flood that is uneven for 30% of its frames, 16 of 600 runs had lost the state, and none did. In the twelfth the simulator delivers a flooded answer after the card has failed.
+
+`APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo` in [scripted_test.cc](../tests/sim/scripted_test.cc) and `sim_catches_late_answer_excuses_pings` show it.
 
 ## Two ways that no verdict can close
 

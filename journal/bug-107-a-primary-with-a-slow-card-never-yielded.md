@@ -33,3 +33,14 @@ Found by: a tester of this round.
   Padded pings would draw large answers, but the backup's go to the primary too, so nothing would show that the backup hears any faster. Trains between the two replicas could, on one Ethernet. They have not been tried.
 
 **A failed attempt.** A primary whose own queue keeps clients waiting was made to yield without a warm spare too, as it does with one. In 2 of 50 simulated overloads of two machines the backup then took over and could do no better, which costs a copy for nothing. So it was undone, and not tried on a real card.
+
+**A second failed attempt: a switchover.** A reviewer proposed trains of probes between the replicas. They would time both cards in a row, so each direction's speed is that of the slower of one's way out and the other's way in, and the gateway's trains would have to say which. An overlay has no such path.
+That is one more probe for one of the two ways, and was not built. In its place the suspicion of the first attempt was made to ask for a switchover, which needs no probe, and costs no copy if it is wrong. A slow card then lags as the backup, and is dropped.
+
+| two machines, on three crowded cores | as it is | with the switchover |
+|---|---|---|
+| The primary takes in 3 Mbit/s: the sound machine is serving after 5 s | 1 of 3 | 3 of 3 |
+| The longest stalls, with the kill that follows | 1.9, 8.9 and 9.6 s | 2.0, 2.4 and 3.4 s |
+| 400 simulated full networks that fail a check | 0 | 66 |
+
+In 62 of those the status no longer said `congested`, in three the server's clock lost over 0.1 s, and in one the backup was dropped as silent. So it still breaks P3, and changes roles under mere load. It was not kept.

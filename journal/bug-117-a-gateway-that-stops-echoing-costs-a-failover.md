@@ -24,4 +24,15 @@ Let the gateway be the only sender of IP that the primary can draw an answer fro
 - In Y the gateway ignores pings from *t* on, and no client sends.
 
 In both, all ARP passes, and no IP reaches the primary. The client's frames go to the primary alone, so the backup sees no difference either. P3 demands a takeover in X, so there is one in Y.
-That leaves out a backup that hears the clients too. No reviewer has tried to refute this argument.
+That leaves out a backup that hears the clients too.
+
+## A failed attempt
+
+A reviewer objected that the backup is a second sender: it could send its copies of the pings straight to the primary's end of the overlay. That was built, with the two ends made known to each other by hand, and tried twice for each fault.
+
+| fault | as it is | with the copies |
+|---|---|---|
+| The router ignores pings, and forwards nothing back | one needless failover | none |
+| No IP from the router reaches the primary, but ARP does | a failover after 0.5 s | **none in 5 s, and the status says `protected`** |
+
+The second row is X again, and with the copies it still looks just like Y. So they trade one needless failover for an outage without end, and were not kept.

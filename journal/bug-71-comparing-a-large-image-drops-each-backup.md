@@ -52,3 +52,6 @@ A request that reads much pays a fault for each page: in outside testing, one th
 **Not tried.** A real kernel of that age: the tests only hide `PAGEMAP_SCAN` from a newer one. A state that has the runtime of `94e9f9b8` can't unmap, and is still compared whole.
 
 **Tests.** `Unmapping` in [tracking_test.cc](../tests/guest/tracking_test.cc), and `test_nor_on_one_that_is_found_to_lack_the_scan` in [test_freed_memory.py](../tests/system/test_freed_memory.py).
+
+**The old runtime.** Only the guest can drop its own mapping of a page: `process_madvise` takes no `MADV_DONTNEED` for another process. That comes from the manual, and was not tried. Such a state still runs, and [a deploy](../docs/upgrading.md#taking-the-new-runtime) gives it the new runtime.
+With 512 MiB and 20 miscompares a second its p99 was 268 ms. `test_nor_does_a_runtime_that_is_too_old_to_unmap_its_pages_slow_the_clients` in [test_overload.py](../tests/system/test_overload.py) is expected to fail. A patch makes the host take its runtime for the old one.
