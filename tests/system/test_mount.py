@@ -112,6 +112,26 @@ time.sleep(0.01)
         self.assertIn("No space left", self.try_shell("b", "head -c 5M /dev/zero >large").stderr)
         self.shell("b", "rm large; head -c 3M /dev/zero >smaller")
 
+    def open_beside_removals(self, *users):
+        """Gives what each user's opens came to: an error, or the file's owner."""
+        self.volume.chmod(0o777)
+        self.start(spares=1, storage=None)
+        remover, *openers = map(self.program, "abc", ("root", *users))
+        for program in remover, *openers:
+            run(program, "import random, time\ndef soon(call): return time.sleep(random.random() / 50) or answer(call)")
+        remover.begin("""any(soon("os.unlink('log')") == 0 for _ in range(9999))""")
+        for opener in openers:
+            run(opener, "def owner():\n with open('log', 'ab', 0) as file: return os.fstat(file.fileno()).st_uid")
+            opener.begin("{soon('owner()') for _ in range(40)}")
+        return [opener.result() for opener in openers]
+
+    def test_an_open_that_may_create_outlasts_other_machines_removals(self):  # bug 981
+        self.assertEqual(self.open_beside_removals("root", "root"), [{0}, {0}])
+
+    def test_but_gets_no_file_that_another_user_has_just_made(self):
+        _, found = self.open_beside_removals("root", "daemon")
+        self.assertLessEqual(found, {1, "EACCES", "ESTALE"})
+
     def test_permissions_hold(self):
         self.put_on_disk("cards", "4111", 0o600)
         self.put_on_disk("rates", "1.0")

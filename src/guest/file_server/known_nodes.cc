@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMaxKept = 256;
 constexpr uint64_t kKeptForTicks = 10;
+constexpr size_t kTriflingBytes = 16 << 10;
 
 // A number is this time of day, in nanoseconds, plus the inode. Nodes are made more slowly than
 // that, so the numbers of a later start begin above all those of an earlier one.
@@ -40,7 +41,11 @@ void keep_briefly(Node& node) {
   *place = {HeldNode(&node.hold()), ticks + kKeptForTicks};
 }
 
-void let_go_of(const Node& node) {
+void note_removal(Node& node) {
+  if (node.stored_bytes(0, node.size()) <= kTriflingBytes && node.marks.empty() &&
+      Contents::free_bytes() >= kMaxKept * kTriflingBytes) {
+    return;
+  }
   for (Kept& each : *kept) {
     if (each.node.get() == &node) each.node.reset();
   }

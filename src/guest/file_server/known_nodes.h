@@ -16,7 +16,9 @@ void renumber();
 // in between, again and again. So the node is kept for about a second, and the open gives that
 // file.
 void keep_briefly(Node& node);
-void let_go_of(const Node& node);
+// By a mount. If anybody could miss the file's room, or awaits its end, it is let go at once. An
+// open that is under way then looks the name up again, which Linux does only once.
+void note_removal(Node& node);
 void let_go_of_all();
 // Ten times a second.
 void tick();

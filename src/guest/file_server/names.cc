@@ -132,6 +132,21 @@ long Names::list(Node& folder, std::string_view last, MutableBytes room) {
   return end - room.data();
 }
 
+bool Names::surely_may_open(Node& folder, Node& file, const FileCall& call) const {
+  const struct stat& status = file.attributes();
+  const bool is_owner = status.st_uid == users_(call.user);
+  // See fs.protected_regular.
+  if (!S_ISREG(status.st_mode) || (!is_owner && (mode_of(folder) & S_ISVTX) != 0)) return false;
+  const mode_t owners = status.st_mode >> 6;
+  const mode_t groups = status.st_mode >> 3;
+  const bool is_member = status.st_gid == groups_(call.group);
+  const mode_t granted = is_owner ? owners : is_member ? groups : groups & status.st_mode;
+  const uint32_t access = call.flags & O_ACCMODE;
+  const mode_t wanted = (access != O_WRONLY ? S_IROTH : 0) |
+                        (access != O_RDONLY || (call.flags & O_TRUNC) != 0 ? S_IWOTH : 0);
+  return (granted & wanted) == wanted;
+}
+
 long Names::make(Node& folder, std::string_view name, const FileCall& call, std::string_view target,
                  Node*& made) const {
   if (long failure = check_free(folder, name)) return failure;
@@ -155,9 +170,8 @@ long Names::link(Node& folder, std::string_view name, Node& node) {
 
 long Names::remove(Node& folder, std::string_view name, bool is_folder) {
   if (long failure = check_name(folder, name)) return failure;
-  // Its room comes back at once. An open that is under way looks the name up again.
-  if (const Node* node = tree::find(folder, name); node != nullptr && !is_folder)
-    known_nodes::let_go_of(*node);
+  if (Node* node = tree::find(folder, name); node != nullptr && !is_folder)
+    known_nodes::note_removal(*node);
   return tree::remove(folder, name, is_folder);
 }
 

@@ -24,6 +24,9 @@ class Names {
   static long look_up(Node& folder, std::string_view name, Node*& found);
   // Writes as many entries after `last` as fit, and gives their size.
   static long list(Node& folder, std::string_view last, MutableBytes room);
+  // Whether the caller of a kCreate may open that file instead, whatever other groups and
+  // privileges it has or lacks.
+  bool surely_may_open(Node& folder, Node& file, const wire::FileCall& call) const;
   // `target` is a symbolic link's.
   long make(Node& folder, std::string_view name, const wire::FileCall& call,
             std::string_view target, Node*& made) const;

@@ -242,13 +242,18 @@ void Session::open(const FileCall& call, Node& file) {
 }
 
 // The name may have been made since the mount's kernel found it free. That kernel has checked no
-// permission on such a file, and ESTALE has it look again.
+// permission on such a file. ESTALE has it look again, but only once, and so is for cases of doubt.
 void Session::create(const FileCall& call, Node& folder, std::string_view name) {
   if (!S_ISREG(call.mode)) return reply(call.number, -EINVAL);
   if (!files_.has_room()) return reply(call.number, -ENFILE);
   Node* made = nullptr;
   long result = names_.make(folder, name, call, {}, made);
-  if (result == -EEXIST && (call.flags & O_EXCL) == 0) result = -ESTALE;
+  if (result == -EEXIST && (call.flags & O_EXCL) == 0) {
+    Names::look_up(folder, name, made);
+    if (made->turn == nullptr && names_.surely_may_open(folder, *made, call))
+      return open(call, *made);
+    result = -ESTALE;
+  }
   reply_with_status(call, result, made, result == 0 ? files_.open(*made, call.flags) : 0);
 }
 
