@@ -16,6 +16,6 @@ Where it stole up to 33%, a pause and a cut of the primary stalled them for 42 a
 
 A disk that is catching up does not count yet, so no answer waits for it. But a lab's disks all share one of the host's, so there its first image slows the syncs of the disk that does count.
 
-**Open.** The bound has not been measured at the main load since these fixes.
+**Open.** Since these fixes, [24 faults at the main load](what-the-fixes-cost.md#failovers-at-the-main-load-from-af10064e-to-52302525) have kept the bound. The worst took 1.84 s, in a run from which the host stole 141 s. A host that takes a third of the processor has not been tried again.
 
 **Test.** [test_crowded_hosts.py](../tests/system/test_crowded_hosts.py) has three crowded machines with storage, and more load than they carry. Its image is small, so it shows the spare that goes cold, and not the long join that follows.

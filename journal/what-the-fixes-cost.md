@@ -75,3 +75,18 @@ Measured in the same way, by `./run bench main --seconds 8`, and by `spare-failo
 | And the backup | 185, 210, 195 | 273, 275, 266 |
 
 A failover takes 50 to 80 ms longer, so that [a hiccup costs no copy](a-hiccup-costs-no-copy.md). The main load shows no change beyond its spread. A lone replica's wait for etcd (bug 211) and the longer cuts of large guests (bug 168) were not timed.
+
+## Failovers at the main load, from `af10064e` to `52302525`
+
+With storage and a warm spare, on a virtual machine with 32 EPYC cores that ran nothing else, in turn. The first two columns of stalls are from `./run bench spare-failover --faults 2 --seconds 20`, which fills the cards. The others are from `failover --spares 1 --seconds 36`. Times are in ms.
+
+| commit | stolen, s | the two kills | primary killed, paused, cut off | backup killed, paused, cut off |
+|---|---|---|---|---|
+| `af10064e` | 26 and 40 | 769, 1,403 | 536, 734, 620 | 204, 204, 235 |
+| | 20 and 87 | 649, 691 | 1,273, 817, 577 | 406, 233, 226 |
+| | 81 and 1 | 696, 1,082 | 617, 788, 511 | 295, 222, 214 |
+| `52302525` | 141 and 104 | 1,836, 1,410 | 1,024, 1,236, 1,041 | 1,570, 323, 295 |
+| | 36 and 11 | 924, 1,048 | 717, 928, 691 | 609, 331, 301 |
+| | 6 and 1 | 797, 900 | 602, 660, 625 | 317, 305, 308 |
+
+No answer was wrong, no stall reached 2 s, and the kills of the first benchmark released nothing alone. The second doesn't count that. A lost backup costs about 0.1 s more than it did. For the primary, the host's noise hides any change.
