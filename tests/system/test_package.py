@@ -39,6 +39,8 @@ class Package(SystemTest):
         self.assertEqual(output_of("dpkg-deb", "--field", package, "Maintainer"), f"{MAINTAINER}\n")
         output_of("lintian", "--allow-root", "--fail-on", "error,warning", package)
         output_of("dpkg-deb", "--extract", package, root)
+        examples = {*os.listdir(root / "usr/share/doc/abreast/examples"), "authorizer"}
+        self.assertEqual(examples, set(os.listdir(Path(ROOT, "examples"))))
 
         server = [root / "usr/lib/abreast/authorizer", "--port", "1", "--cards", "9"]
         output_of(root / "usr/bin/abreast", "doctor", "--", *server)
