@@ -32,14 +32,15 @@ def in_file(data):
     os.write(source, data)
     return source
 """
-# By Linux's AIO, with RWF_APPEND.
+# A writev by Linux's AIO, at offset 0.
 SUBMITTING = """
 import ctypes, struct
 call, context = ctypes.CDLL(None).syscall, ctypes.c_long()
 call(206, 1, ctypes.byref(context))
-def submit(data):
-    data, event = ctypes.create_string_buffer(data, len(data)), (ctypes.c_long * 4)()
-    order = struct.pack("12xIH2xIQQ24x", os.RWF_APPEND, 1, file, ctypes.addressof(data), len(data))
+def submit(file, pieces, flags=0):
+    pieces, event = [ctypes.create_string_buffer(bytes(each), len(each)) for each in pieces], (ctypes.c_long * 4)()
+    vectors = ctypes.create_string_buffer(b"".join(struct.pack("QQ", ctypes.addressof(it), len(it)) for it in pieces))
+    order = struct.pack("12xIH2xIQQ24x", flags, 8, file, ctypes.addressof(vectors), len(pieces))
     call(209, context, 1, ctypes.byref(ctypes.c_char_p(order)))
     call(208, context, 1, 1, event, None)
     return event[2]
@@ -136,14 +137,14 @@ class AsOnADisk(VolumeTest):
         self.assertEqual(writer(f"os.pwrite(file, {data}, 5)"), 3_000_000)
         self.assertIs(reader(f"os.pread(file, 4_000_000, 5) == {data}"), True)
 
-    def count_torn_lines(self, pieces):
+    def count_torn_lines(self, pieces, write="os.writev"):
         *machines, _ = self.start_programs("", "os.O_APPEND")
         lines = [[letter * 8] * (pieces - 1) + [b"\n"] for letter in (b"a", b"b")]
         for machine, line in zip(machines, lines):
             # No piece lies across two pages.
-            run(machine, f"page = memoryview(mmap.mmap(-1, 9)); page[:] = {line[0] + line[-1]}")
+            run(machine, f"{SUBMITTING}\npage = memoryview(mmap.mmap(-1, 9)); page[:] = {line[0] + line[-1]}")
         for machine in machines:
-            machine.begin(f"{{os.writev(file, [page[:8]] * {pieces - 1} + [page[8:]]) for _ in range(50)}}")
+            machine.begin(f"{{{write}(file, [page[:8]] * {pieces - 1} + [page[8:]]) for _ in range(50)}}")
         self.assertEqual([machine.result() for machine in machines], [{8 * pieces - 7}] * 2)
         found = Path(f"/proc/{self.mount_process('a')}/root{self.volume}/cards").read_bytes()
         self.assertEqual(sorted(found), sorted(b"".join(lines[0] + lines[1]) * 50))
@@ -154,6 +155,11 @@ class AsOnADisk(VolumeTest):
 
     def test_an_append_of_as_many_pieces_as_linux_allows_is_whole(self):  # bug 672
         self.assertEqual(self.count_torn_lines(1024), 0)
+
+    def test_so_is_an_asynchronous_one(self):
+        torn = self.count_torn_lines(300, "submit")
+        with self.known_bug(672):
+            self.assertEqual(torn, 0)
 
     def test_many_pieces_are_written_once_wherever_they_lie_and_however_long(self):  # bug 672
         writer, _, local = self.start_programs("0123456789" * 500)
@@ -183,7 +189,8 @@ class AsOnADisk(VolumeTest):
         for program in *machines, local:
             run(program, SUBMITTING)
         for count, machine in enumerate(machines):
-            self.assertEqual([each(f"submit(b'{count};')") for each in (machine, local)], [2, 2])
+            for program in machine, local:
+                self.assertEqual(program(f"submit(file, [b'{count};'], os.RWF_APPEND)"), 2)
         found = machines[0](READS[0])
         self.assertEqual(local(READS[0]), b"00;1;")
         with self.known_bug(980):
