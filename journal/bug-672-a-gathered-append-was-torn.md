@@ -23,4 +23,4 @@ Found by: outside testing.
 
 **Open.** A write by `io_uring` or AIO doesn't show its arguments, as that entry explains. The only way that needs none is the third above.
 
-**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), those that name this bug. The append of 1,024 pieces failed before.
+**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), those that name this bug. The append of 1,024 pieces failed before. `test_so_is_an_asynchronous_one` is expected to fail.

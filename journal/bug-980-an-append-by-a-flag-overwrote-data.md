@@ -19,6 +19,6 @@ The opposite flag had the same mistake: a write with `RWF_NOAPPEND` to a file wi
 
 **Open.** A call by `io_uring` or AIO keeps its flags in the kernel. A ring's entry may be used again as soon as it has been submitted, so nothing outside the kernel need still hold them. Two calls that need different results then look the same to the mount, and no fix is possible but to refuse both.
 
-The same tester found that `FIONREAD`, and a lock that counts from `SEEK_END`, go by the last known size too: see [bug 671](bug-671-sendfile-read-a-stale-volume.md).
+The same tester found that a lock that counts from `SEEK_END` went by the last known size too. The mount now reads each `fcntl` lock from its caller's memory, which costs a thread, and asks for the true size if it counts from the end. Linux still gives `EINVAL` by itself if the old size puts the start below 0. For `FIONREAD`, see [bug 671](bug-671-sendfile-read-a-stale-volume.md).
 
-**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), `test_a_calls_own_flag_decides_whether_it_appends` failed without the fix. `test_so_does_that_of_an_asynchronous_call` is expected to fail.
+**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), `test_a_calls_own_flag_decides_whether_it_appends` and `test_a_lock_that_counts_from_the_end_counts_from_the_true_one` failed without their fixes. `test_so_does_that_of_an_asynchronous_call` is expected to fail.

@@ -195,3 +195,14 @@ class AsOnADisk(VolumeTest):
         self.assertEqual(local(READS[0]), b"00;1;")
         with self.known_bug(980):
             self.assertEqual(found, b"00;1;")
+
+    def test_a_lock_that_counts_from_the_end_counts_from_the_true_one(self):  # bug 671
+        writer, locker, _ = self.start_programs("0123456789")
+        run(self.server, "import fcntl, struct; file = os.open('cards', os.O_RDWR)")
+        run(locker, "import fcntl")
+        holder = "struct.unpack('hhqqi', fcntl.fcntl(file, fcntl.F_GETLK, struct.pack('hhqqi', 1, 0, 0, 0, 0)))[2:4]"
+        for size, length, start, expected in (11, 2, 0, (11, 2)), (21, -3, 1, (19, 3)), (5, 0, -1, (4, 0)):
+            self.assertIsNone(writer(f"os.ftruncate(file, {size})"))
+            self.assertIsNone(locker(f"fcntl.lockf(file, fcntl.LOCK_EX, {length}, {start}, os.SEEK_END)"))
+            self.assertEqual(self.server(holder), expected)
+            self.assertIsNone(locker("fcntl.lockf(file, fcntl.LOCK_UN)"))

@@ -72,11 +72,19 @@ bool Caller::has_many_pieces() const {
          arguments_[2] > kPiecesThatAlwaysFit && arguments_[2] <= IOV_MAX;
 }
 
+bool Caller::fetch(const iovec& own, std::span<const iovec> theirs) const {
+  return std::cmp_equal(process_vm_readv(thread_, &own, 1, theirs.data(), theirs.size(), 0),
+                        own.iov_len);
+}
+
+std::optional<struct flock> Caller::lock_from_end() const {
+  struct flock lock {};
+  const iovec theirs{reinterpret_cast<void*>(arguments_[2]), sizeof lock};
+  if (number_ != SYS_fcntl || !fetch({&lock, sizeof lock}, {&theirs, 1})) return std::nullopt;
+  return lock.l_whence == SEEK_END ? std::optional(lock) : std::nullopt;
+}
+
 Buffer Caller::gather() const {
-  const auto fetch = [&](const iovec& own, std::span<const iovec> theirs) {
-    return std::cmp_equal(process_vm_readv(thread_, &own, 1, theirs.data(), theirs.size(), 0),
-                          own.iov_len);
-  };
   std::vector<iovec> pieces(arguments_[2]);
   const iovec list{reinterpret_cast<void*>(arguments_[1]), pieces.size() * sizeof(iovec)};
   if (!fetch({pieces.data(), list.iov_len}, {&list, 1})) return {};

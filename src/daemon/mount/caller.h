@@ -5,7 +5,8 @@
 // journal/bug-980-an-append-by-a-flag-overwrote-data.md
 #pragma once
 
-#include <sys/types.h>
+#include <fcntl.h>
+#include <sys/uio.h>
 
 #include <array>
 #include <optional>
@@ -26,12 +27,16 @@ class Caller {
   bool appends(int open_flags) const;
   // Whether Linux may cut its write into several requests, though one call could carry it.
   bool has_many_pieces() const;
-  // All bytes of such a write, or none if they are too many or can't be read. This may wait for a
-  // page of a volume's: see let_thread_use_volumes().
+
+  // These two read its memory, and so may wait for a volume: see let_thread_use_volumes().
+  // All bytes of such a write, or none if they are too many or can't be read.
   Buffer gather() const;
+  // What it has given to fcntl(), if that counts from the end of the file.
+  std::optional<struct flock> lock_from_end() const;
 
  private:
   explicit Caller(pid_t thread) : thread_(thread) {}
+  bool fetch(const iovec& own, std::span<const iovec> theirs) const;
 
   pid_t thread_;
   long number_ = -1;

@@ -9,6 +9,7 @@
 #include <climits>
 #include <csignal>
 #include <cstdlib>
+#include <functional>
 #include <future>
 #include <list>
 
@@ -55,9 +56,9 @@ struct FileSystem::State {
   mount::FolderNumbers folders{};
   std::map<uint64_t, Listing> listings{};
   uint64_t listings_opened = 0;
-  std::map<fuse_req_t, uint64_t> waiting_locks{};  // their calls' numbers
-  std::list<std::pair<Write, std::future<Intent>>> unclear_writes{};
-  std::map<std::pair<uint64_t, pid_t>, Advance> advances{};  // by handle and thread
+  std::map<fuse_req_t, uint64_t> waiting_locks{};             // their calls' numbers
+  std::list<std::future<std::function<void()>>> inquiries{};  // each gives what is to be done next
+  std::map<std::pair<uint64_t, pid_t>, Advance> advances{};   // by handle and thread
 };
 
 namespace {
@@ -122,6 +123,20 @@ void ask_for(Request request, const FileCall& call, Bytes payload, Succeed succe
 
 void ask_for_nothing(Request request, const FileCall& call, std::string_view names = {}) {
   ask(request, call, bytes_of_text(names), [=](long, Bytes) { fuse_reply_err(request, 0); });
+}
+
+// Calls `inquire(the request's Caller)` on a thread of its own, and then `go_on(its result)` here.
+template <typename Inquire, typename GoOn>
+void ask_caller(Request request, Inquire inquire, GoOn go_on) {
+  auto job = [=, thread = fuse_req_ctx(request)->pid]() -> std::function<void()> {
+    let_thread_use_volumes();
+    return std::bind_front(go_on, inquire(Caller::await(thread)));
+  };
+  try {
+    state_of(request).inquiries.push_back(std::async(std::launch::async, std::move(job)));
+  } catch (const std::system_error&) {
+    fuse_reply_err(request, ENOMEM);
+  }
 }
 
 timespec time_of(const wire::FileTime& time) { return {time.seconds, time.nanoseconds}; }
@@ -272,10 +287,7 @@ FileCall call_for(const State::Write& write, bool appends) {
           .flags = appends ? uint32_t{O_APPEND} : 0};
 }
 
-// On a thread of its own.
-State::Intent find_intent(pid_t thread, int open_flags, Buffer bytes) {
-  let_thread_use_volumes();
-  const Caller caller = Caller::await(thread);
+State::Intent find_intent(int open_flags, Buffer bytes, const Caller& caller) {
   const size_t count = bytes.size();
   if (caller.has_many_pieces()) {
     Buffer all = caller.gather();
@@ -319,13 +331,8 @@ void write_file(Request request, Inode, const char* data, size_t count, off_t of
   const pid_t thread = fuse_req_ctx(request)->pid;
   if (const auto caller = Caller::look_at(thread); caller && !caller->has_many_pieces())
     return write_rest(request, call_for(write, caller->appends(file->flags)), bytes, 0);
-  try {
-    state_of(request).unclear_writes.emplace_back(
-        write, std::async(std::launch::async, find_intent, thread, file->flags,
-                          Buffer(bytes.begin(), bytes.end())));
-  } catch (const std::system_error&) {
-    fuse_reply_err(request, ENOMEM);
-  }
+  ask_caller(request, std::bind_front(find_intent, file->flags, Buffer(bytes.begin(), bytes.end())),
+             std::bind_front(write_as_meant, write));
 }
 
 void allocate(Request request, Inode, int mode, off_t offset, off_t length, fuse_file_info* file) {
@@ -406,10 +413,27 @@ wire::FileLock lock_of(const struct flock& lock) {
           .type = lock.l_type};
 }
 
+// Calls `go_on(the lock)`. Linux has counted from the size that it last knew, if from the end.
+template <typename GoOn>
+void find_range(Request request, Inode node, const struct flock& given, GoOn go_on) {
+  const auto move_to_end = [=](const std::optional<struct flock>& meant) {
+    if (!meant) return go_on(lock_of(given));
+    ask_for<wire::FileStatus>(request, {.kind = Kind::kStatus, .node = node}, {}, [=](auto status) {
+      const __int128 start = __int128{status.size} + meant->l_start + std::min(meant->l_len, 0L);
+      if (start < 0) return void(fuse_reply_err(request, EINVAL));
+      if (start + given.l_len > INT64_MAX) return void(fuse_reply_err(request, EOVERFLOW));
+      struct flock moved = given;
+      moved.l_start = static_cast<off_t>(start);
+      go_on(lock_of(moved));
+    });
+  };
+  ask_caller(request, std::mem_fn(&Caller::lock_from_end), move_to_end);
+}
+
 // The holder is given as process 0, as Linux gives one that this machine can't see.
-void test_lock(Request request, Inode, fuse_file_info* file, struct flock* wanted) {
-  const FileCall call{.kind = Kind::kTestLock, .handle = file->fh, .other = file->lock_owner};
-  ask_for<wire::FileLock>(request, call, bytes_of(lock_of(*wanted)), [=](const auto& held) {
+void test_lock(Request request, const fuse_file_info& file, const wire::FileLock& wanted) {
+  const FileCall call{.kind = Kind::kTestLock, .handle = file.fh, .other = file.lock_owner};
+  ask_for<wire::FileLock>(request, call, bytes_of(wanted), [=](const auto& held) {
     const struct flock reply = {.l_type = static_cast<short>(held.type),
                                 .l_start = held.first,
                                 .l_len = held.last == INT64_MAX ? 0 : held.last - held.first + 1};
@@ -516,9 +540,13 @@ void add_calls_on_files(fuse_lowlevel_ops& on) {
     std::erase_if(state.advances, [&](const auto& each) { return each.first.first == file->fh; });
     ask_for_nothing(request, {.kind = Kind::kRelease, .handle = file->fh});
   };
-  on.getlk = test_lock;
-  on.setlk = [](Request request, Inode, fuse_file_info* file, struct flock* wanted, int waits) {
-    lock(request, *file, waits != 0 ? FileCall::kWaits : 0, lock_of(*wanted));
+  on.getlk = [](Request request, Inode node, fuse_file_info* file, struct flock* wanted) {
+    find_range(request, node, *wanted, std::bind_front(test_lock, request, *file));
+  };
+  on.setlk = [](Request request, Inode node, fuse_file_info* file, struct flock* wanted,
+                int waits) {
+    const uint32_t flags = waits != 0 ? FileCall::kWaits : 0;
+    find_range(request, node, *wanted, std::bind_front(lock, request, *file, flags));
   };
   on.flock = lock_whole;
 }
@@ -553,12 +581,12 @@ int FileSystem::fd() const {
 }
 
 bool FileSystem::advance() {
-  state_->unclear_writes.remove_if([](auto& each) {
-    auto& [write, intent] = each;
-    if (intent.wait_for(0s) != std::future_status::ready) return false;
-    return write_as_meant(write, intent.get()), true;
+  state_->inquiries.remove_if([](std::future<std::function<void()>>& inquiry) {
+    if (inquiry.wait_for(0s) != std::future_status::ready) return false;
+    inquiry.get()();
+    return true;
   });
-  return !state_->unclear_writes.empty();
+  return !state_->inquiries.empty();
 }
 
 void FileSystem::take_requests() {
