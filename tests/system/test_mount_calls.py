@@ -1,9 +1,12 @@
 """Each way to read and write a file gives on a mount what it gives on a local disk, with writers on two machines."""
 
 import os
+import re
+import subprocess
 from pathlib import Path
 
-from support.volumes import Program, VolumeTest, run
+from lab.layout import ROOT
+from support.volumes import GUEST_USER, Program, VolumeTest, run
 
 WAYS = """
 import mmap
@@ -206,3 +209,31 @@ class AsOnADisk(VolumeTest):
             self.assertIsNone(locker(f"fcntl.lockf(file, fcntl.LOCK_EX, {length}, {start}, os.SEEK_END)"))
             self.assertEqual(self.server(holder), expected)
             self.assertIsNone(locker("fcntl.lockf(file, fcntl.LOCK_UN)"))
+
+    def mount_as_the_unit_does(self, without=None):
+        """Gives a program on a, another user's on b, and the log of b's new mount."""
+        writer, *_ = self.start_programs()
+        unit = Path(ROOT, "packaging/debian/abreast.abreast-mount.service").read_text()
+        granted = set(re.search("^CapabilityBoundingSet=(.*)", unit, re.MULTILINE)[1].split()) - {without}
+        only = ",".join(["-all", *granted]).lower().replace("cap_", "+")
+        words = [self.lab.state().nodes["b"].command[0], "mount", self.lab.layout.configuration("b")]
+        log = Path(self.folder, "mount.log")
+        command = self.lab.layout.on("b", ["setpriv", f"--bounding-set={only}", "--no-new-privs", *words])
+        mount = self.enterContext(subprocess.Popen(command, stderr=self.enterContext(log.open("w"))))
+        self.addCleanup(mount.kill)
+        self.lab.wait_for("the mount", lambda _: "is mounted" in log.read_text())
+        other = self.program("b", GUEST_USER)
+        run(other, f"{WAYS}\nopen_at('cards')")
+        return writer, other, log
+
+    def test_the_units_capabilities_are_enough_for_another_users_calls(self):
+        writer, other, _ = self.mount_as_the_unit_does()
+        self.assertEqual(other(CACHED_READS[0]), b"0")
+        self.assertEqual(writer("os.pwrite(file, b'12', 0)"), 2)
+        self.assertEqual(other("os.pwritev(file, [b'3'], 0, os.RWF_APPEND)"), 1)
+        self.assertEqual(other(CACHED_READS[0]), b"123")
+
+    def test_a_mount_that_may_not_look_at_its_callers_says_so(self):
+        _, other, log = self.mount_as_the_unit_does(without="CAP_SYS_PTRACE")
+        self.assertEqual(other(READS[0]), b"0")
+        self.lab.wait_for("the warning", lambda _: "CAP_SYS_PTRACE" in log.read_text())

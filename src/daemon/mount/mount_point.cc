@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include "base/check.h"
+#include "io/log/process_log.h"
 #include "protocol/wire/file_calls.h"
 
 namespace abreast::daemon {
@@ -77,7 +78,9 @@ Mount mount_volume(const fs::path& volume, launch::User owner) {
 // No signal ends a wait for a request that has been taken. So if the thread kept /dev/fuse open, a
 // process that was killed during one would wait for itself for ever.
 void let_thread_use_volumes() {
-  ABREAST_CHECK(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0);
+  const int log = io::process_log_fd();
+  ABREAST_CHECK(close_range(log + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0);
+  for (int fd = STDERR_FILENO + 1; fd < log; ++fd) close(fd);
 }
 
 }  // namespace abreast::daemon

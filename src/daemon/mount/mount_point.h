@@ -23,7 +23,7 @@ struct Mount {
 Mount mount_volume(const std::filesystem::path& volume, launch::User owner);
 
 // For a thread of the process that serves them. It and those that it starts are left only the
-// standard descriptors.
+// standard descriptors and the log's.
 void let_thread_use_volumes();
 
 }  // namespace abreast::daemon

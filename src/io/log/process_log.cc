@@ -54,6 +54,8 @@ void start_process_log(const std::string& name) {
   std::signal(SIGABRT, [](int) { drain_process_log(); });  // abort() then raises it again
 }
 
+int process_log_fd() { return spool != nullptr ? spool->fd() : STDERR_FILENO; }
+
 void drain_process_log() {
   if (spool != nullptr) spool->drain();
 }

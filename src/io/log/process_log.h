@@ -11,6 +11,9 @@ namespace abreast::io {
 // spool is drained at exit() and abort(). Call it once.
 void start_process_log(const std::string& name);
 
+// The descriptor that a thread needs in order to log.
+int process_log_fd();
+
 // For a process that is about to end by _exit().
 void drain_process_log();
 
