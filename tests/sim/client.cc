@@ -292,6 +292,7 @@ void Client::add_request() {
     requests_left_ = 0;
     request.kind = Kind::kCrash;
     may_be_reset_ = session_->crashes_server = true;
+    world_.replays->on_crashing_request({address_, port_, kServicePort});
     world_.count("requests that crash the server");
   }
   request = world_.history->add(*session_, request);

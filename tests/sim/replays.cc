@@ -99,7 +99,7 @@ void Replays::on_given_to_guest(size_t host, Bytes packet) {
   if (!span) return;
   Machine& machine = machines_.at(host);
   // A trial's RST goes ahead of all input, and may be just like one that its client has sent.
-  const bool may_be_sentence = span->resets && world_.scenario.crash_takes;
+  const bool may_be_sentence = span->resets && culprits_.contains(span->tuple);
   if (!machine.owed.empty() && !may_be_sentence && is_new_since(*span, machine.took_over_at)) {
     for (const Span& owed : std::exchange(machine.owed, {})) {
       world_.require(has_all(machine.given, owed),

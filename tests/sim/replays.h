@@ -17,6 +17,7 @@ class Replays {
   // A client has sent it, whole or in fragments.
   void on_sent(Bytes frame);
   void on_forged(Bytes frame);
+  void on_crashing_request(const wire::Tuple& tuple) { culprits_.insert(tuple.packed()); }
   // A backup has read a frame for the shared MAC address. A joiner with no state need not keep it.
   void on_heard(size_t host, Bytes frame, Time arrived_at, bool has_state);
   // A cut has kept a flooded frame from one machine.
@@ -61,7 +62,8 @@ class Replays {
   std::map<Span, Time> first_sent_at_;  // by anyone
   std::set<Span> given_to_any_;
   std::set<Span> relayed_;
-  std::set<Span> overtakers_;  // that a guest was given before an earlier one, which was relayed
+  std::set<uint64_t> culprits_;  // by their tuples
+  std::set<Span> overtakers_;    // that a guest was given before an earlier one, which was relayed
   std::array<Machine, kMaxMachines> machines_;
 };
 

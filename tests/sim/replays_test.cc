@@ -59,6 +59,18 @@ TEST_F(ReplaysTest, NewSegmentMayNotPassOneThatIsOwed) {
   EXPECT_TRUE(world.result.failure);
 }
 
+TEST_F(ReplaysTest, NorMayAResetUnlessItsConnectionHasCrashedTheServer) {
+  replays.on_crashing_request({support::kClientAddress, 1, support::kServicePort});
+  hear(send(segment(1, "a")));
+  take_over(1);
+  wire::Segment reset = segment(2, "", wire::kRst);
+  give(send(reset));
+  EXPECT_FALSE(world.result.failure);
+  ++reset.source_port;
+  give(send(reset));
+  EXPECT_TRUE(world.result.failure);
+}
+
 TEST_F(ReplaysTest, OldForgeryIsNotTakenForANewSegmentInTheSamePlace) {
   const wire::Segment forged = hear(segment(2, "", wire::kAck | wire::kFin));
   replays.on_forged(make_frame({}, {}, forged));
