@@ -64,6 +64,10 @@ TEST(Scripted, APrimaryThatIsSixTimesSlowerGoesInTime) {
   support::known_bug(830, [&] { EXPECT_EQ(failure, ""); });
 }
 
+TEST(Scripted, ACulpritIsResetThoughItHasReceivedMoreSinceItsRequest) {
+  expect_to_pass("culprit_has_received_more");
+}
+
 TEST(Scripted, ClientsFinishSoonAfterARunOfCrashes) {
   expect_to_pass("client_backs_off_through_crashes");
 }

@@ -14,7 +14,10 @@ from support.faults import FaultTest
 from support.obliging import ask
 from test_redis import Connection
 
-SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RETURN = 26, 27, 6
+SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+BPF_RETURN, BPF_LOAD_BYTE, BPF_JUMP_IF_SET, TCP_FLAGS_AT, TCP_RST = 0x06, 0x30, 0x45, 13, 4
+DROP_ALL = [(BPF_RETURN, 0, 0, 0)]
+DROP_RESETS = [(BPF_LOAD_BYTE, 0, 0, TCP_FLAGS_AT), (BPF_JUMP_IF_SET, 0, 1, TCP_RST), *DROP_ALL, (BPF_RETURN, 0, 0, 65535)]
 CRASH = b"os.abort()"
 DEADLOCK = b"next(numbers), threading.Event().wait()"
 SLOW_HANDLER = """
@@ -37,6 +40,11 @@ def close_circle():
 # This one dies of a connection that is reset.
 FRAGILE = [*obliging.COMMAND[:-1], obliging.SERVER.replace("receive(key.fileobj)", "key.fileobj.recv(4096)")]
 assert FRAGILE != obliging.COMMAND
+
+
+def set_filter(connection, program):
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in program))
+    connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", len(program), ctypes.addressof(code)))
 
 
 class Crashes(FaultTest):
@@ -129,8 +137,7 @@ class Crashes(FaultTest):
         self.slow_repeats(lab)
         culprit = self.connect(lab, timeout_s=20)
         self.assertEqual(ask(culprit, "next(numbers)"), 2)
-        drop_all = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
-        culprit.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop_all)))
+        set_filter(culprit, DROP_ALL)
         culprit.sendall(CRASH)
         lab.wait_for("the reset", lambda now: now.get("crashing_connections_total") and now.get("serving"), 20)
         self.assertEqual((count(), count()), (3, 4))
@@ -138,6 +145,23 @@ class Crashes(FaultTest):
         lab.fault("restart")
         lab.wait_protected(20)
         lab.kill("backup")
+        self.assertRaises(ConnectionResetError, culprit.recv, 4096)
+
+    def test_so_is_one_that_has_received_more_since_and_by_the_other_machine(self):
+        lab, count = self.start_counter()
+        self.slow_repeats(lab)
+        culprit = self.connect(lab, timeout_s=20)
+        ask(culprit, "globals().update(culprit=key.fileobj)")
+        set_filter(culprit, DROP_ALL)
+        self.assertEqual(ask(self.connect(lab), "culprit.send(b'news')"), 4)
+        culprit.sendall(CRASH)
+        set_filter(culprit, DROP_RESETS)
+        self.assertEqual(culprit.recv(4096), b"news")
+        lab.wait_for("the reset", lambda now: now.get("crashing_connections_total") and now.get("serving"), 20)
+        lab.wait_protected(20)
+        self.assertEqual((count(), count()), (1, 2))
+        culprit.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        lab.kill("primary")
         self.assertRaises(ConnectionResetError, culprit.recv, 4096)
 
     def test_a_dial_whose_handshake_crashes_the_server_is_refused(self):

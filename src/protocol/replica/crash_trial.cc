@@ -49,6 +49,26 @@ UnsavedPackets with_only(uint8_t flags, const UnsavedPackets& packets) {
   return changed;
 }
 
+// A stranger's RST has the number of the ACK that it answers. The client ignores one from before
+// what it has received. It answers a later one with an ACK of its own, which draws the right one.
+UnsavedPackets acks_that_draw_reset(const Conviction& conviction) {
+  UnsavedPackets packets;
+  auto add = [&](wire::Sequence ack) {
+    packets.push_back({.next_hop = conviction.next_hop});
+    wire::append_packet(packets.back().bytes,
+                        {.source = conviction.client,
+                         .destination = conviction.service,
+                         .source_port = static_cast<uint16_t>(conviction.port),
+                         .destination_port = conviction.service_port,
+                         .sequence = {conviction.sequence},
+                         .ack = ack,
+                         .flags = wire::kAck});
+  };
+  add(conviction.acknowledged);
+  if (conviction.written_end != conviction.acknowledged) add(conviction.written_end);
+  return packets;
+}
+
 }  // namespace
 
 bool CrashTrial::has_just_deadlocked(const wire::Consumed& consumed) {
@@ -278,21 +298,27 @@ void CrashTrial::convict(UnsavedPackets packets) {
                             last.source.text(), last.source_port,
                             last.is_datagram() ? "dropped" : "reset"));
   if (last.is_datagram()) return;
+  wire::Sequence written_end = last.ack;
   if (last_to_accused_ && last_to_accused_->tuple == packets.back().tuple()) {
+    written_end = last_to_accused_->written_end;
     wire::Segment exact = last;
     exact.sequence = last_to_accused_->ack;
     exact.payload = {};
     packets = {{.next_hop = packets.back().next_hop}};
     wire::append_packet(packets.back().bytes, exact);
   }
-  turns_.push_front({with_only(wire::kAck, {packets.back()}), true});
-  std::erase_if(reminders_, [&](const auto& each) { return each.first < clocks_.now; });
-  reminders_.emplace_back(clocks_.now + kSegmentsLiveFor, turns_.front().packets.back());
+  const Conviction conviction{.client = last.source,
+                              .sequence = packets.back().segment().sequence.value,
+                              .port = last.source_port,
+                              .service = last.destination,
+                              .service_port = last.destination_port,
+                              .next_hop = packets.back().next_hop,
+                              .acknowledged = last.ack,
+                              .written_end = written_end};
+  turns_.push_front({acks_that_draw_reset(conviction), true});
   turns_.push_front({with_only(wire::kRst | wire::kAck, packets), true});
   ++connections_reset_;
-  const bool is_new = offenders_.add({.client = last.source,
-                                      .sequence = packets.back().segment().sequence.value,
-                                      .port = last.source_port});
+  const bool is_new = offenders_.add(conviction);
   const Duration bar = offenders_.bar_of(last.source);
   if (!is_new || bar == Duration{}) return;
   platform_.log(fmt::format("{} keeps crashing the server, so it can open no connection for {} s.",
@@ -301,8 +327,9 @@ void CrashTrial::convict(UnsavedPackets packets) {
 
 UnsavedPackets CrashTrial::reminders() const {
   UnsavedPackets packets;
-  for (const auto& [until, packet] : reminders_) {
-    if (clocks_.now < until) packets.push_back(packet);
+  for (const Conviction& each : offenders_.convictions()) {
+    if (each.age_ms * 1ms < kSegmentsLiveFor)
+      std::ranges::move(acks_that_draw_reset(each), std::back_inserter(packets));
   }
   return packets;
 }

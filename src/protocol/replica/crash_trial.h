@@ -80,8 +80,8 @@ class CrashTrial {
   void on_awaited_batch_saved();
   // A checkpoint after that batch could hold the turn's input half done, and crash for ever.
   bool is_too_soon_to_save(const wire::Consumed& consumed, int64_t stamp_ns) const;
-  // An ACK for each connection that has lately been reset. The guest answers it with the RST that
-  // tells the client, and has no record from which to send that again.
+  // ACKs for each connection that either machine has lately reset. The guest answers them with the
+  // RST that tells the client, and has no record from which to send that again.
   UnsavedPackets reminders() const;
 
   Offenders& offenders() { return offenders_; }
@@ -127,7 +127,6 @@ class CrashTrial {
   Timing timing_;
   std::optional<Time> no_input_since_;
   Offenders offenders_{clocks_};
-  std::deque<std::pair<Time, UnsavedPacket>> reminders_;  // each with its end
 
   bool could_wake_ = false;  // this guest, after its last batch
   Time died_at_{};

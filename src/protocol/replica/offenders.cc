@@ -20,10 +20,11 @@ bool Offenders::add(const Conviction& conviction) {
     return clocks_.now > each.second.begin()->first + kCrashesCountFor;
   });
   Crashes& crashes = by_address_[conviction.client.value];
-  const std::pair place(conviction.port, conviction.sequence);
-  if (std::ranges::any_of(crashes, [&](const auto& each) { return each.second == place; }))
-    return false;
-  crashes.emplace(clocks_.now - conviction.age_ms * 1ms, place);
+  auto is_same = [&](const auto& each) {
+    return each.second.port == conviction.port && each.second.sequence == conviction.sequence;
+  };
+  if (std::ranges::any_of(crashes, is_same)) return false;
+  crashes.emplace(clocks_.now - conviction.age_ms * 1ms, conviction);
   if (crashes.size() > kCrashesBeforeBar + kMostDoublings) crashes.erase(std::prev(crashes.end()));
   ++added_;
   return true;
@@ -33,12 +34,9 @@ bool Offenders::add(const Conviction& conviction) {
 std::vector<Conviction> Offenders::convictions() const {
   std::vector<Conviction> all;
   for (const auto& [address, crashes] : by_address_) {
-    for (const auto& [at, place] : crashes) {
-      const int64_t age_ms = std::min<int64_t>((clocks_.now - at) / 1ms, UINT32_MAX);
-      all.push_back({.client = {address},
-                     .sequence = place.second,
-                     .port = place.first,
-                     .age_ms = static_cast<uint32_t>(age_ms)});
+    for (const auto& [at, conviction] : crashes) {
+      all.emplace_back(conviction).age_ms =
+          static_cast<uint32_t>(std::min<int64_t>((clocks_.now - at) / 1ms, UINT32_MAX));
     }
   }
   return all;

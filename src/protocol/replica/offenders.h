@@ -18,6 +18,12 @@ struct Conviction {
   uint32_t sequence = 0;  // of the reset
   uint32_t port = 0;
   uint32_t age_ms = 0;
+  // For CrashTrial::reminders().
+  wire::Ipv4Address service;
+  uint16_t service_port = 0;
+  wire::MacAddress next_hop{};
+  wire::Sequence acknowledged;  // by the client, as far as is known
+  wire::Sequence written_end;   // by the server
 };
 
 class Offenders {
@@ -37,8 +43,8 @@ class Offenders {
   bool keep_coming() const;
 
  private:
-  // Each port and sequence number, by its time. Never empty.
-  using Crashes = std::multimap<Time, std::pair<uint32_t, uint32_t>, std::greater<>>;
+  // By their times. Never empty.
+  using Crashes = std::multimap<Time, Conviction, std::greater<>>;
 
   const Clocks& clocks_;
   std::map<uint32_t, Crashes> by_address_;
