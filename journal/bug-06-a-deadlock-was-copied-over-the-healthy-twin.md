@@ -71,19 +71,62 @@ That covers a checkpoint which a miscompare forces, whether the difference comes
 **A second claim, for periodic mode,** is about a request that is never answered. It assumes that the backup doesn't run, and that a sound primary must not be put out for a request that blocks.
 The test server's `await` waits at a semaphore until another client sends `post`. If one will, the primary is sound, and if none will, it has hung. The two runs are the same up to any moment before that `post`, so by 4 no rule puts out only the second. A rule that may cost a sound primary a failover is not excluded.
 
-## What is open, and not proved
+**A third claim: the answer that differs need have nothing to do with the hang.** In the first server, let `DRAW` take the worker's bit from a second number, which it never shows. The guests' answers still differ, one must leave, and by 2 only its guest may serve. Nothing else in the proof changes.
+The same holds where a file that only one machine has makes the answers differ. So for a forced checkpoint, all that a rule can do is to bet on one guest.
 
-The claim says that the bug can't be closed for every server. It doesn't say that today's rule saves all that could be saved. These ways are left by choice, or for want of work:
+## Two fixes that were tried, and not kept
 
-| The twin is lost | What closing that would take |
+Both ran on three cores of a crowded machine, with the default storage.
+
+**Take over at a forced checkpoint if the twins' threads wait for different things.** The digest of waits says that they differ, and not which is well.
+
+| a worker has hung, and then another answer differs | today | with that rule |
+|---|---|---|
+| on the primary | the client gets no answer | it is answered |
+| on the twin | the checkpoint mends the twin | a failover, and the client gets no answer |
+
+The twins are the same program, so either row is as likely. The rule saves no more runs than it loses, and adds a failover.
+
+**In periodic mode, run the twin on a request that blocks.** This was a reviewer's. The primary streamed all input. If a request was unanswered at a cut while the server had inner waits, the backup ran the batches since the last checkpoint before it installed, and the answer guard judged.
+
+| | today | with that |
+|---|---|---|
+| A request misses its wake-up on the primary | no answer | answered, after a takeover |
+| A worker hangs, and a later request needs it | no answer | no answer: the twin is a copy from after the hang |
+| A request waits for another client, and is answered | no failover | no failover |
+| A sound Python server on two cores, whose clients put to, wait on and poll one queue for 10 s, three runs | no failover | four failovers in each run. A first build had 17 or 18, since it didn't tell the guard when the twin had left a client waiting |
+
+So it saves only a hang that begins within the milliseconds since the last checkpoint. A server whose threads race pays four failovers, each down to one copy, and the guard then stands aside, so that server gains nothing.
+Any other server can have the whole guard by using lockstep, which is the default. The fix would take from periodic mode the one thing that it offers a racing server: that no twin is asked.
+
+## A switchover without a copy
+
+A switchover's last checkpoint overwrote the twin, though no answer had differed. An operator who switched over because the primary seemed unwell made its hang permanent.
+
+Now that checkpoint stays aside if the primary may have hung unseen and the twins' waits differ. Both shadows and both disks have the old primary's state, as after any checkpoint for the disks. The guests change places as they are, and the guard goes on judging them. Three things had rested on their being equal:
+
+| | now |
 |---|---|
-| By a miscompare that has nothing to do with the hang. | Guessing from the threads' waits which guest is well. A thread that waits in only one guest may have hung there, or be a worker that the other has lost. |
-| When the primary's guest asks for a checkpoint, or it alone is in a paused `open`, as for a file that the backup lacks. | Leaving the backup without that file, so that the pair is not protected. |
-| While the guard stands aside for twins that have been seen to race. | A failover for each such race. |
-| By a switchover, or `--overwrite`. | A switchover that exchanges the roles without a copy. |
-| By a second fault: the backup fails or is dropped, or the power is cut. Both disks have the primary's state. | For a power cut, each disk storing its own guest, and a recovery that resumes both as twins. |
+| The image's sender took its guest to equal its shadow. | It begins with the pages that the receiver knew to be stale. |
+| The new primary's changes of offsets were from the last install. | They are from the old primary's table. |
+| Each comparator goes on from the old primary's side of each connection. | The backup first tells the primary where its own guest has offered less window. |
 
-A switchover without a copy has not been built. It would pass its last cut as one for the disks does, and turn the image's link round with both shadows as they are. The new primary would then first send all of its drift.
+The simulator found two faults in the first build. Promoting the table as a takeover does forgot how much the server had written, so a later window probe passed for a miscompare. And twins whose unsent bytes differed left one's bounds of a small write in the other's table, which held output and failed a check.
+
+**It still overwrites** if at the last cut one guest has sent or written more than the other on some connection, since no batch follows in which it could catch up. So it does with the input log, which would replay one guest's batches from the other's state, and where a checkpoint is forced anyway.
+In 6,000 seeds with `--set threads=true`, 23,517 of 28,679 switchovers had no copy. `--overwrite` is an operator's order.
+
+**Cost.** The drift, of up to 160 MiB, crosses the link and reaches both disks before the first answers after such a switchover. The backup walks its table twice while clients wait. There is one more kind of message.
+
+## What is open
+
+| The twin is lost | Why that stays |
+|---|---|
+| By a miscompare, or for a file that only the primary has. | The first and third claims, and the first attempt above. |
+| In periodic mode, where there is none. | The first two claims, and the second attempt. |
+| While the guard stands aside for twins that have been seen to race. | A race and a hang look the same until more input comes, as in the second claim. Without that exception the second attempt's sound server failed over 17 times in 10 s. |
+| By a switchover, in the cases above. | Not proved. The switchover could be given up and tried again, which was not built. |
+| By a second fault: the backup fails or is dropped, or the power is cut. Both disks have the primary's state. | With one guest left there is no choice. For a power cut each disk would have to store its own guest, and a recovery resume both as twins. That was not tried. |
 
 In each, the state that is kept is one that a single server with the same fault would have had. No answer is wrong, but the server's memory is out of reach.
 
@@ -94,6 +137,7 @@ A rare wait for a mutex that outlasts a cut on the primary alone costs one too. 
 
 **Test.** [`test_threads.py`](../tests/system/test_threads.py), from `test_so_does_one_that_deadlocks` on; [`answer_guard_test.cc`](../src/protocol/replica/answer_guard_test.cc); and `Periodic` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
 `test_in_periodic_mode_a_primary_that_has_missed_a_wake_up_steps_down` and `test_nor_by_a_checkpoint_that_differing_answers_force` are expected to fail.
+`test_nor_by_a_switchover` fails without that fix, and `sim_threads` runs it under faults, with two planted bugs.
 The second fix's five tests of a hang fail at `2c098f5`. That of a late deadlock did not at first: its server read the fuse again after the checkpoint, which doesn't carry it, and so only the primary hung. Of all this, the simulator tests only [a writer that hangs as it wakes](bug-460-a-full-send-buffer-is-taken-for-a-hang.md).
 
 Found by: outside testing.

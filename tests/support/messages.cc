@@ -59,6 +59,7 @@ std::vector<Body> sample_bodies() {
       GuestLost{},
       CrashSuspects{},
       Convictions{{{.client = {1}, .sequence = 2, .port = 3, .age_ms = 4}}},
+      NarrowerWindows{{{.incarnation = 1, .end = 2}}},
       FeedOffer{record, {.hashes = {{"programs", {1}}}}},
       Ping{.next_hop = kClientMac, .by_backup = 1, .target = {1}, .token = 2},
       Knock{},

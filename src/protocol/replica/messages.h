@@ -232,6 +232,11 @@ struct Detour {
 // It holds the whole checkpoint, and will never take over from an older state.
 struct Confirm {};
 
+// Before it confirms a switchover's last checkpoint, if that stays aside.
+struct NarrowerWindows {
+  std::vector<lockstep::NarrowerWindow> windows;
+};
+
 // It has stopped agreeing, and is about to try to take over.
 struct Withdraw {};
 
@@ -275,7 +280,7 @@ using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, Heartb
                           Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
                           Reports, Detour, GuestLost, CrashSuspects, Convictions, FeedOffer, Ping,
                           Knock, wire::FileQuestion, wire::FileAnswer, Clearance, Saved, Summons,
-                          ReleaseOffer, ReleaseAnswer, BatchFacts>;
+                          ReleaseOffer, ReleaseAnswer, BatchFacts, NarrowerWindows>;
 
 struct Message {
   uint64_t epoch = 0;
