@@ -26,3 +26,15 @@ A real server that took 0.3 s to die showed a fourth. In periodic mode it is tak
 **What is left.** A request that a checkpoint catches half done before the first crash still leaves a state that crashes by itself: that is bug 82. A message that a closing link loses costs one more crash. The simulator at first ended the control lane before the others, which hid [bug 940](bug-940-a-crash-went-round-the-machines.md).
 
 **Two complaints were the simulator's own mistakes.** Five seeds of 18,000 said that a machine "threw away the only state there was", and all five were traced. It had loaded its disk and claimed the service, and etcd was rolled back before it heard that it had won. It dropped that guest, which had never served, and its disk was whole. The check now allows just that. One more took a trial's RST for its client's own, and so for input that had overtaken a replay.
+
+The exemption for that RST at first covered every RST in such runs. Now it covers only connections that have sent a crashing request.
+
+**Repeats of outside testing's ten cases,** with five variants, at `4a79938`, two labs at a time on three cores of a crowded machine:
+
+| | runs | held |
+|---|---|---|
+| as they are, five times each | 75 | 74 |
+| with the input log, if they don't set the storage | 12 | 11 |
+| with `guest.restart`, if they don't set it | 11 | 11 |
+
+Both other runs were of bug 612's case with Redis, and gave no verdict. Before it had sent the crashing request, its script wrote to a socket that was not ready, and ended with `EAGAIN`. Probably that socket was still connecting, since the script waits only for the status's count of connections.

@@ -91,6 +91,20 @@ In periodic mode a setback's hold [has no deadline any more](bug-06-a-deadlock-w
 Until that minute is over a rule sees the same in both, unless it understands the server. One answer must leave within 2 s, and by P1 only the state that gave it may serve afterwards. So each rule keeps the dying server in one of the two.
 The same goes for a checkpoint that is kept from before the close: it lacks answers that have left, so only an operator may go back to it, which `abreast save` and `restore` allow.
 
+It doesn't help to know that only one machine's file has changed. Let the server have had Y before, and let the primary now have X. In one run X is damage. In the other Y is a certificate that has just expired, over which the server answers with an error and exits, and X is its renewal.
+Nor does it help that the server has never had the file, and only the backup has it. In one run that is a tariff which the primary lacks, and in the other a stray order to shut down.
+
+Three rules were tried all the same, with this bug's test server and the default storage. A delivery puts a sound new tariff on one machine, then a request comes, and then the other machine gets it.
+
+| when the files differ | the primary's file is damaged | a delivery to the primary first |
+|---|---|---|
+| Today's: copy the primary, unless it has dropped a client | The client gets the error. | No failover in 3. Waits of 20 ms at most. |
+| Keep both guests and pause if answers differ too, as a reviewer proposed | No answer in the 8 s that the client waited. | No answer, even 7 s after both machines had the file. The guests have read different bytes, so only an operator could end it. |
+| Take over if answers differ too | The right answer. | A failover in each of 3, and the client was answered from the old file. By its symmetry it prefers a twin whose file is damaged, too. |
+| Count a file that has changed since the server last opened it as a setback | The right answer. | A failover in 2 of 3, with an answer from the old file. The third went unnoticed, since each machine's file had changed. A delivery to the backup first cost `protected`. |
+
+The last is the best bet, and was not kept. It makes an everyday update part the pair, which is bug 7's risk to data, and it undoes a repair that has reached only the primary. A file in a volume has neither trouble.
+
 **A primary with a setback, whose backup is silent.** A backup that has died looks like one that stands still, and a file that an operator has removed everywhere looks like one that is lost. If that primary never went alone, one dead machine would stop a sound service for good, which P3 forbids.
 `Setback.ButADeadBackupIsDroppedWithinASecond` is that run. The loss takes two faults at once.
 

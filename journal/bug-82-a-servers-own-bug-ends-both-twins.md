@@ -84,4 +84,14 @@ The tests are in [test_crashes.py](../tests/system/test_crashes.py), unless anot
 | One request stops all clients for two returns | It still does. | Claim 5 needs the second crash. **It doesn't show that the others must wait for it.** The suspect could be tried on a third guest while they are served. That needs the memory of another image, and is untried. |
 | An address gets three tries, and its bar hits all behind it | It still does, but their open connections go on. | Claim 6. `test_an_addresss_crashes_and_its_bar_follow_the_service_and_spare_its_open_connections` |
 
+**A checkpoint in memory was tried for `storage = "none"`,** as a reviewer proposed. It needs no new code: it is the store, with `storage.folder` on a tmpfs. A request that crashed both servers then cost only its own connection.
+But it is the wait of claim 4. With 100 connections and 2,000 requests a second on three crowded cores, in two runs each, taken in turn:
+
+| | median | p99 | checkpoints in the run | memory for both stores |
+|---|---|---|---|---|
+| `none` | 0.6 and 0.6 ms | 6.6 and 7.2 ms | 1 | none |
+| a store in memory | 2.7 and 2.1 ms | 19.0 and 10.0 ms | 2,469 and 3,027 | 40 and 43 MiB |
+
+A store may grow to 3.25 times the image and 300 MiB more, which a machine that was sized for `none` doesn't have, nor a fleet's for each of its pairs. To turn it on unasked would run those machines out of memory, and so lose states with no bug of the server's. So `none` stays as it is.
+
 [test_restart.py](../tests/system/test_restart.py) shows that a state which hangs or crashes by itself is kept, and that a restart has every debit that SQLite confirmed.

@@ -88,6 +88,7 @@ These failed on commits between `e0f0fb5e` and `03b91dd9`. A seed means another 
 | 5426598948645, and 5426598948520 with `--overload` | P3 |
 | 2990297780507 with deploys, 2990297780519 with storms, 2990297782955, and 191689586703100 with `--overload` | P3, after repeated takeovers because the primary could not pair with the spare |
 | 106705021132222 and 106705021136143, with crashing requests | The clients never finished. |
+| 68056118921508 with `threads`, and 5 of 1,500 seeds of its script without | The guest's clock had lost 150 ms. In that run a switchover waited 3.5 s for etcd, and a standby then took the service back. One more of the 1,500 asked for the restart of a replica of the latest pair. |
 | 40587315522876, with crashing requests | A replica stayed out of touch for good. It may be bug 377, which has been fixed since. |
 
 ## The run on `960792c`
@@ -110,6 +111,6 @@ A reviewer read the changed tests, and these objections are open:
 - The new excuse in the oracle's `before_discarding_state` matches bug 221, and probably hides it.
 - `test_a_primary_that_once_missed_a_file_is_a_twin_after_a_switchover` no longer reached its subject. **Mended:** its file is now larger than `memory_mib`, and it fails without the fix of bug 120.
 - No real Go guest is tried with a sealed vDSO. (One has been since: see [bug 742](bug-742-a-sealed-vdso-went-unnoticed.md).)
-- `only_unwitnessed_disk_is_left`, and the exemption of every RST in `replays.cc`, are too wide.
+- `only_unwitnessed_disk_is_left`, and the exemption of every RST in `replays.cc`, are too wide. (That exemption now covers only connections that have sent a crashing request.)
 - The gate of rule 25 now catches three planted bugs before the oracle can. One should disable that gate too.
 - docs/promises.md still says that a healthy pair needs no arbiter, without the new exceptions.
