@@ -59,7 +59,6 @@ std::vector<Body> sample_bodies() {
       GuestLost{},
       CrashSuspects{},
       Convictions{{{.client = {1}, .sequence = 2, .port = 3, .age_ms = 4}}},
-      NarrowerWindows{{{.incarnation = 1, .end = 2}}},
       FeedOffer{record, {.hashes = {{"programs", {1}}}}},
       Ping{.next_hop = kClientMac, .by_backup = 1, .target = {1}, .token = 2},
       Knock{},
@@ -70,7 +69,8 @@ std::vector<Body> sample_bodies() {
       Summons{},
       ReleaseOffer{{.release = {7, {"server"}}}},
       ReleaseAnswer{7, "No."},
-      BatchFacts{{18, wire::Repeats::kExactly}}};
+      BatchFacts{{18, wire::Repeats::kExactly}},
+      NarrowerWindows{{{.incarnation = 1, .end = 2}}}};
 }
 
 }  // namespace abreast::support
