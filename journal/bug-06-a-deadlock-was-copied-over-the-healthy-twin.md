@@ -137,7 +137,7 @@ A rare wait for a mutex that outlasts a cut on the primary alone costs one too. 
 
 **Test.** [`test_threads.py`](../tests/system/test_threads.py), from `test_so_does_one_that_deadlocks` on; [`answer_guard_test.cc`](../src/protocol/replica/answer_guard_test.cc); and `Periodic` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
 `test_in_periodic_mode_a_primary_that_has_missed_a_wake_up_steps_down` and `test_nor_by_a_checkpoint_that_differing_answers_force` are expected to fail.
-`test_nor_by_a_switchover` fails without that fix, and `sim_threads` runs it under faults, with two planted bugs.
+`test_nor_by_a_switchover` fails without that fix, and `sim_threads` runs it under faults, and `sim_catches_drift_not_sent` plants a bug in it. The simulator didn't notice it when the primary ignored the narrower windows, so only [the comparator's test](../src/protocol/lockstep/comparator_test.cc) covers those, and none their message.
 The second fix's five tests of a hang fail at `2c098f5`. That of a late deadlock did not at first: its server read the fuse again after the checkpoint, which doesn't carry it, and so only the primary hung. Of all this, the simulator tests only [a writer that hangs as it wakes](bug-460-a-full-send-buffer-is-taken-for-a-hang.md).
 
 Found by: outside testing.
