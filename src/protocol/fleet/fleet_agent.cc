@@ -69,6 +69,8 @@ Plan FleetAgent::step(Time now, const Sight& sight) {
     look_for_place(sight);
     give_order(sight);
   }
+  if (!sight.replica)
+    origin_ = sight.warm.contains(plan_.order.service) ? Origin::kWarmCopy : Origin::kNothing;
   if (!wants_registry(sight.replica)) {
     read_at_ = now;
     registry_.forget();
@@ -100,7 +102,8 @@ void FleetAgent::follow_replica(const Sight& sight) {
     fruitless_for_ = {};
     plan_.order = {sight.replica->service};
   } else if (is_free(sight) && std::exchange(was_member_, false)) {
-    dropped_often_ = dropped_at_ && now_ < *dropped_at_ + kOftenWithin;
+    const bool is_often = dropped_at_ && now_ < *dropped_at_ + kOftenWithin;
+    origin_ = is_often ? Origin::kDroppedOften : Origin::kDropped;
     dropped_at_ = now_;
   }
 }
@@ -179,7 +182,7 @@ void FleetAgent::look_for_place(const Sight& sight) {
   if (choices.empty()) return;
   std::string best = std::ranges::min(choices, {}, [&](const std::string& service) {
     const Place& place = places_[service];
-    return std::tuple(place.failures, !runs(sight, service) && !sight.warm.contains(service),
+    return std::tuple(place.failures, !is_warm_for(service, sight), !runs(sight, service),
                       -place.open_for, place.lot);
   });
   post(claim_key(best), places_[best].epoch);
@@ -194,6 +197,12 @@ bool FleetAgent::may_fill(const std::string& service, const Sight& sight) const 
          (is(sight.replica, Role::kJoining) || (is(sight.replica, Role::kSilent) && claim_));
 }
 
+// A copy that has become the replica is still warm, as for the place that a standby's takeover
+// opens.
+bool FleetAgent::is_warm_for(const std::string& service, const Sight& sight) const {
+  return runs(sight, service) ? origin_ == Origin::kWarmCopy : sight.warm.contains(service);
+}
+
 bool FleetAgent::has_waited_for(const std::string& service, const Sight& sight) const {
   const Place& place = places_.at(service);
   if (!place.unclaimed_for) return false;
@@ -201,14 +210,15 @@ bool FleetAgent::has_waited_for(const std::string& service, const Sight& sight) 
     Duration deference = kFirstDeference * (1 << std::min(place.failures - 1, kMostDoublings));
     return *place.unclaimed_for >= settings_.grace + deference;
   }
+  if (is_warm_for(service, sight)) return true;
   // It still has its image, and needs only the differences. But if it keeps being dropped, it may
   // be the machine that is at fault. And it must compare every page, which a warm spare need not.
   if (runs(sight, service)) {
     const bool may_await_warm = sight.replica->has_standby || sight.replica->epoch < place.epoch;
     if (may_await_warm && place.open_for < kWarmSpareClaimsWithin) return false;
-    return !dropped_often_ || place.open_for >= settings_.grace + kFirstDeference;
+    return origin_ != Origin::kDroppedOften || place.open_for >= settings_.grace + kFirstDeference;
   }
-  return sight.warm.contains(service) || place.open_for >= settings_.grace;
+  return place.open_for >= settings_.grace;
 }
 
 void FleetAgent::give_order(const Sight& sight) {

@@ -88,6 +88,9 @@ class FleetAgent {
     uint64_t lot = 0;  // so that spares which see the same places try different ones
   };
 
+  // Where the replica has its image from.
+  enum class Origin { kNothing, kWarmCopy, kDropped, kDroppedOften };
+
   void follow_replica(const Sight& sight);
   void find_places(Duration elapsed);
   void keep_offer(const std::optional<Report>& replica);
@@ -95,6 +98,7 @@ class FleetAgent {
   void keep_claims(const Sight& sight);
   void look_for_place(const Sight& sight);
   bool may_fill(const std::string& service, const Sight& sight) const;
+  bool is_warm_for(const std::string& service, const Sight& sight) const;
   bool has_waited_for(const std::string& service, const Sight& sight) const;
   void give_order(const Sight& sight);
   bool founds(const Sight& sight) const;
@@ -119,7 +123,7 @@ class FleetAgent {
   std::optional<Time> joining_since_;
   bool was_member_ = false;
   std::optional<Time> dropped_at_;
-  bool dropped_often_ = false;
+  Origin origin_ = Origin::kNothing;
 };
 
 }  // namespace abreast::fleet

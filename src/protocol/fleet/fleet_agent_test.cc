@@ -137,6 +137,43 @@ TEST_F(FleetAgentTest, OrUnlessThePrimaryWaitsForAWarmSpare) {
   EXPECT_THAT(run_until_order({"pay", offered_epoch}), about(400ms));
 }
 
+// The spare has claimed, could not reach the primary, and has had the standby take over.
+class SecondPlaceTest : public FleetAgentTest {
+ protected:
+  Duration wait_for_second_claim(bool is_warm) {
+    if (is_warm) sight.warm = {"pay"};
+    run_until_order({"pay", ++offered_epoch});
+    sight.warm.clear();
+    sight.replica = {"pay", Role::kSpare, offered_epoch, false, /*has_standby=*/true};
+    run(200ms);
+    sight.replica->epoch = ++offered_epoch;
+    return run_until_order({"pay", offered_epoch});
+  }
+  void be_dropped_twice_and_return_to_the_pool() {
+    for (Role role : {Role::kMember, Role::kSpare, Role::kMember, Role::kSpare}) {
+      become(role);
+      step();
+    }
+    sight.replica.reset();
+  }
+};
+
+TEST_F(SecondPlaceTest, WarmSpareClaimsAtOnce) { EXPECT_LE(wait_for_second_claim(true), 100ms); }
+
+TEST_F(SecondPlaceTest, ColdSpareLetsAWarmOneGoFirst) {
+  EXPECT_THAT(wait_for_second_claim(false), about(400ms));
+}
+
+TEST_F(SecondPlaceTest, DropsOfAnEarlierReplicaDoNotCountAgainstAWarmSpare) {
+  be_dropped_twice_and_return_to_the_pool();
+  EXPECT_LE(wait_for_second_claim(true), 100ms);
+}
+
+TEST_F(SecondPlaceTest, NorAgainstAColdOne) {
+  be_dropped_twice_and_return_to_the_pool();
+  EXPECT_THAT(wait_for_second_claim(false), about(400ms));
+}
+
 TEST_F(FleetAgentTest, DroppedBackupWhosePlaceIsFilledReturnsToThePool) {
   offered_epoch = 0;
   become(Role::kMember);
