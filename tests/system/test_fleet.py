@@ -6,6 +6,7 @@ import signal
 import socket
 import threading
 import time
+import tomllib
 from pathlib import Path
 
 from lab import processes
@@ -269,6 +270,49 @@ class ChangedFiles(FleetTest):
         self.wait_for_copies(lab, spare, {"pair1": "warm"})
         self.service_file(lab).unlink()
         self.wait_for_copies(lab, spare, {})
+
+
+class UnfillablePlace(FleetTest):
+    """The spare can't fill the place of pair2. That must not cost pair1 its warm copy."""
+
+    def start_warm(self):
+        lab = self.start_lab(pairs=2, spares=1)
+        [spare] = lab.status()["spares"]
+        self.wait_for_warm(lab, spare, {"pair1", "pair2"})
+        return lab, spare
+
+    def wait_for_warm(self, lab, spare, services):
+        copies = dict.fromkeys(services, "warm")
+        lab.wait_for(f"{copies}", lambda now: (now["machines"][spare] or {}).get("copies") == copies, 30)
+
+    def assert_copy_outlasts_the_tries(self, lab, spare):
+        self.kill(lab, "pair2:backup")
+        lab.wait_for("a second try", lambda _: lab.log(spare).count("Claimed the empty place of pair2") > 1, 30)
+        self.wait_for_warm(lab, spare, {"pair1"})
+        self.kill(lab, "pair1:backup")
+        lab.wait_for("the spare to join", lambda now: now["pairs"]["pair1"]["backup"] == spare, 30)
+        self.assertNotIn("Ending the copy of pair1", lab.log(spare))
+
+    def outlast_setting(self, line):
+        lab, spare = self.start_warm()
+        with Path(lab.layout.file("services/pair2.toml")).open("a") as file:
+            file.write(f"[guest]\n{line}\n")
+        lab.wait_for("the old copy to end", lambda _: "Ending the copy of pair2" in lab.log(spare))
+        self.assert_copy_outlasts_the_tries(lab, spare)
+
+    def test_its_file_has_a_mistake(self):
+        self.outlast_setting("memroy_mib = 9000")
+
+    def test_its_guest_would_be_no_twin(self):
+        self.outlast_setting('environment = ["OTHER=1"]')
+
+    def test_its_primary_is_out_of_reach(self):
+        lab, spare = self.start_warm()
+        primary = Path(lab.layout.configuration(lab.status()["pairs"]["pair2"]["primary"]))
+        address = tomllib.loads(primary.read_text())["link"]["address"].partition(":")[0]
+        rule = f"table ip port {{ chain in {{ type filter hook input priority 0; ip saddr {address} drop; }}; }}"
+        self.assertEqual(lab.run_on(spare, ["nft", rule]).returncode, 0)
+        self.assert_copy_outlasts_the_tries(lab, spare)
 
 
 class Pool(FleetTest):

@@ -82,7 +82,7 @@ bool FleetAgentLoop::can_spare_replica(const Json& status) {
 
 Duration FleetAgentLoop::step() {
   while (auto access = renewals_.take()) etcd_.take_up(*access);
-  fleet::Sight sight{.warm = copies_.warm()};
+  fleet::Sight sight{.warm = copies_.warm(), .has_copies = !copies_.states().empty()};
   copies_.reap();
   look_at_replica(sight);
   if (stopping_ && !replica_) return {};
@@ -94,10 +94,12 @@ Duration FleetAgentLoop::step() {
   for (const std::string& sentence : plan.news) spdlog::info(sentence);
   for (const fleet::Change& change : plan.changes) apply(change);
   bool same_order = std::exchange(order_, plan.order) == plan.order;
-  if (!replica_ && !order_.service.empty()) start_replica();
-  if (!replica_ && plan.changes.empty()) copies_.keep(etcd_);
+  const bool starts_replica = !replica_ && !order_.service.empty();
+  if (starts_replica) start_replica();
+  if ((!replica_ || plan.replica_is_idle) && plan.changes.empty())
+    copies_.keep(etcd_, replica_ ? replica_->service() : "");
   publish();
-  return same_order ? plan.pause : Duration{};
+  return same_order && !(starts_replica && replica_) ? plan.pause : Duration{};
 }
 
 // Asking how it is also gives it the latest order.
@@ -128,6 +130,8 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
                      status["wants_backup"], status["standby"].is_string()};
   }
   replica_is_member_ = sight.replica && sight.replica->role == Role::kMember;
+  if (fleet::is_placed(sight.replica)) copies_.end_all();
+  status["copies"] = copies_.states();
   std::lock_guard lock(mutex_);
   status_ = std::move(status);
 }
@@ -174,12 +178,12 @@ void FleetAgentLoop::apply(const fleet::Change& change) {
 
 void FleetAgentLoop::start_replica() {
   try {
-    replica_ = copies_.give_up_for(order_.service);
+    replica_ = copies_.make_way_for(order_.service);
     if (!replica_)
       replica_ =
           std::make_unique<ReplicaProcess>(program_, file_, order_.service, upkeep_.credentials());
   } catch (const Error& error) {
-    spdlog::info(note_ = error.what());
+    spdlog::info(note_ = fmt::format("For {}: {}", order_.service, error.what()));
     start_failed_ = true;
   }
 }
@@ -212,7 +216,6 @@ FleetAgentLoop::Json FleetAgentLoop::own_status(const std::string& role,
   status["note"] = !service.empty() ? "The replica is starting, or has stalled."
                    : arbiter_error_ ? fmt::format("The arbiter is silent: {}.", *arbiter_error_)
                                     : note_;
-  status["copies"] = copies_.states();
   return status;
 }
 
@@ -220,15 +223,21 @@ FleetAgentLoop::Json FleetAgentLoop::own_status(const std::string& role,
 std::string FleetAgentLoop::answer(std::string_view command) {
   if (decode_order(std::string(command))) throw Error("Only the agent gives orders.");
   bool can_stand_in = command == "status" || command == "measures";
+  Json status;
   try {
-    return admin::ask(replica_socket(config_), command,
-                      can_stand_in ? kReplicaAnswersWithin : kCommandIsSettledWithin);
+    std::string told = admin::ask(replica_socket(config_), command,
+                                  can_stand_in ? kReplicaAnswersWithin : kCommandIsSettledWithin);
+    if (!can_stand_in) return told;
+    status = Json::parse(told, nullptr, /*allow_exceptions=*/false);
   } catch (const Error&) {
     if (!can_stand_in) throw Error("This machine has no replica that answers.");
   }
-  if (is_stuck()) throw Error("This machine's agent is stuck, and no replica answers.");
+  if (!status.is_object() && is_stuck())
+    throw Error("This machine's agent is stuck, and no replica answers.");
   std::lock_guard lock(mutex_);
-  return json_text(status_);
+  if (!status.is_object()) status = status_;
+  status["copies"] = status_.value("copies", Json::object());
+  return json_text(status);
 }
 
 }  // namespace abreast::daemon

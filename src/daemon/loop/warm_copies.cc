@@ -24,7 +24,7 @@ WarmCopies::WarmCopies(const config::Config& config, const config::Path& program
       plan_(config.machine.host, config.link.address.text(), uint64_t{config.fleet.warm_mib} << 20,
             random_number()) {}
 
-void WarmCopies::keep(io::Etcd& etcd) {
+void WarmCopies::keep(io::Etcd& etcd, const std::string& replicas_service) {
   if (!config_.machine.warm_spare) return;
   const Time now = Clock::now();
   look_at_copies(now);
@@ -36,13 +36,14 @@ void WarmCopies::keep(io::Etcd& etcd) {
     const io::EtcdReply reply = etcd.execute({folder, io::EtcdRequest::Kind::kList});
     if (reply.outcome == io::EtcdReply::Outcome::kDone) sight.machines = reply.listing;
     sight.services = config::list_services(config_.fleet);
+    sight.services.erase(replicas_service);
   }
   const std::set<std::string> wanted = plan_.step(now, sight);
   for (const auto& [service, state] : sight.copies) {
     if (!wanted.contains(service) || copies_.at(service).has_old_settings) end(service);
   }
   for (const std::string& service : wanted) {
-    if (!copies_.contains(service)) start(service);
+    if (!copies_.contains(service)) start(service, replicas_service);
   }
 }
 
@@ -66,15 +67,23 @@ void WarmCopies::look_at_copies(Time now) {
   }
 }
 
-void WarmCopies::start(const std::string& service) {
+WarmCopies::Network WarmCopies::network_of(const std::string& service) const {
+  const config::Config its = config::load_config(file_, service, upkeep_.credentials().settings);
+  return {its.service.interface, its.overlay};
+}
+
+void WarmCopies::start(const std::string& service, const std::string& replicas_service) {
   try {
-    const config::Config its = config::load_config(file_, service, upkeep_.credentials().settings);
-    Copy copy{.interface = its.service.interface, .overlay = its.overlay};
-    std::set<config::Path> sockets;
+    Copy copy{.network = network_of(service)};
+    const auto keep_clear_of = [&](const std::string& other_service, const Network& other) {
+      if (copy.network.clashes_with(other))
+        throw Error(fmt::format("Its overlay needs the interface that {}'s has.", other_service));
+    };
+    if (!replicas_service.empty()) keep_clear_of(replicas_service, network_of(replicas_service));
+    std::set<config::Path> sockets{replicas_old_socket_};
     for (const auto& [other_service, other] : copies_) {
       sockets.insert(other.socket);
-      if (other.interface == copy.interface && other.overlay != copy.overlay)
-        throw Error(fmt::format("Its overlay needs the interface that {}'s has.", other_service));
+      keep_clear_of(other_service, other.network);
     }
     for (size_t number = 1; copy.socket.empty() || sockets.contains(copy.socket); ++number)
       copy.socket =
@@ -96,18 +105,29 @@ void WarmCopies::end(const std::string& service) {
   ending_.push_back(std::move(copy.process));
 }
 
-std::unique_ptr<ReplicaProcess> WarmCopies::give_up_for(const std::string& service) {
+std::unique_ptr<ReplicaProcess> WarmCopies::make_way_for(const std::string& service) {
+  const Network network = network_of(service);
   std::unique_ptr<ReplicaProcess> kept;
   // One that isn't fed has nothing worth keeping, and may have stalled.
   if (auto copy = copies_.find(service);
       copy != copies_.end() && !copy->second.state.empty() &&
       rename(copy->second.socket.c_str(), replica_socket(config_).c_str()) == 0) {
     kept = std::move(copy->second.process);
+    replicas_old_socket_ = copy->second.socket;
     copies_.erase(copy);
   }
+  plan_.forget(service);
+  for (const auto& [other, state] : states()) {
+    if (other != service && !copies_.at(other).network.clashes_with(network)) continue;
+    end(other);
+    plan_.forget(other);
+  }
+  return kept;
+}
+
+void WarmCopies::end_all() {
   while (!copies_.empty()) end(std::string(copies_.begin()->first));
   plan_.clear();
-  return kept;
 }
 
 void WarmCopies::reap() {

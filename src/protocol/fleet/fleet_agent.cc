@@ -21,16 +21,13 @@ constexpr int kTimeoutsOfPatience = 2;
 // A spare that has failed at a place leaves it to any other, for longer each time.
 constexpr Duration kFirstDeference = 1s;
 constexpr int kMostDoublings = 3;
+constexpr int kMostDoublingsAtTheCostOfCopies = 8;
 constexpr Duration kLongJoin = 2s;
 constexpr Duration kFoundAgainAfter = 10s;
 constexpr Duration kOftenWithin = 30s;
 
 bool is(const std::optional<Report>& replica, Role role) {
   return replica && replica->role == role;
-}
-
-bool is_placed(const std::optional<Report>& replica) {
-  return is(replica, Role::kJoining) || is(replica, Role::kMember);
 }
 
 // Nothing would be lost by giving this machine other work.
@@ -41,6 +38,10 @@ bool runs(const Sight& sight, const std::string& service) {
 }
 
 }  // namespace
+
+bool is_placed(const std::optional<Report>& replica) {
+  return is(replica, Role::kJoining) || is(replica, Role::kMember);
+}
 
 FleetAgent::FleetAgent(Settings settings, uint64_t incarnation)
     : settings_(std::move(settings)),
@@ -76,6 +77,8 @@ Plan FleetAgent::step(Time now, const Sight& sight) {
     registry_.forget();
     places_.clear();
   }
+  plan_.replica_is_idle =
+      is(sight.replica, Role::kSpare) && fruitless_for_ >= settings_.claim_timeout;
   plan_.pause = !plan_.changes.empty()     ? kPauseAfterChange
                 : is_placed(sight.replica) ? kPauseWhenPlaced
                 : claim_ || sight.replica  ? kPauseWhileBusy
@@ -85,7 +88,7 @@ Plan FleetAgent::step(Time now, const Sight& sight) {
 
 void FleetAgent::follow_replica(const Sight& sight) {
   if (sight.replica_failed) {
-    give_up("its replica ended");
+    give_up("its replica ended", /*ended_joiner=*/joining_since_.has_value());
     plan_.order = {};
   }
   if (is(sight.replica, Role::kJoining)) {
@@ -150,6 +153,10 @@ void FleetAgent::review_claim(const Sight& sight, Duration elapsed) {
     claim_.reset();
   } else if (impatient) {
     give_up("its replica did not get to join");
+  } else if (has_better_place(sight)) {
+    plan_.news.push_back(
+        fmt::format("Left the place of {}, for one that it is warm for.", service));
+    drop_claim();
   }
 }
 
@@ -182,10 +189,21 @@ void FleetAgent::look_for_place(const Sight& sight) {
   if (choices.empty()) return;
   std::string best = std::ranges::min(choices, {}, [&](const std::string& service) {
     const Place& place = places_[service];
-    return std::tuple(place.failures, !is_warm_for(service, sight), !runs(sight, service),
-                      -place.open_for, place.lot);
+    return std::tuple(rank_of(service, sight), !runs(sight, service), -place.open_for, place.lot);
   });
   post(claim_key(best), places_[best].epoch);
+}
+
+// Than the one that it has claimed. A pair that has a warm copy here counts on this machine.
+bool FleetAgent::has_better_place(const Sight& sight) const {
+  return std::ranges::any_of(sight.warm, [&](const std::string& service) {
+    return may_fill(service, sight) && has_waited_for(service, sight) &&
+           rank_of(service, sight) < rank_of(claim_.value().service, sight);
+  });
+}
+
+std::pair<int, bool> FleetAgent::rank_of(const std::string& service, const Sight& sight) const {
+  return {places_.at(service).failures, !is_warm_for(service, sight)};
 }
 
 bool FleetAgent::may_fill(const std::string& service, const Sight& sight) const {
@@ -197,8 +215,7 @@ bool FleetAgent::may_fill(const std::string& service, const Sight& sight) const 
          (is(sight.replica, Role::kJoining) || (is(sight.replica, Role::kSilent) && claim_));
 }
 
-// A copy that has become the replica is still warm, as for the place that a standby's takeover
-// opens.
+// A copy that has become the replica is still warm, as when a standby has just taken over.
 bool FleetAgent::is_warm_for(const std::string& service, const Sight& sight) const {
   return runs(sight, service) ? origin_ == Origin::kWarmCopy : sight.warm.contains(service);
 }
@@ -207,7 +224,9 @@ bool FleetAgent::has_waited_for(const std::string& service, const Sight& sight) 
   const Place& place = places_.at(service);
   if (!place.unclaimed_for) return false;
   if (place.failures > 0) {
-    Duration deference = kFirstDeference * (1 << std::min(place.failures - 1, kMostDoublings));
+    const int most =
+        place.ends_joiner && sight.has_copies ? kMostDoublingsAtTheCostOfCopies : kMostDoublings;
+    Duration deference = kFirstDeference * (1 << std::min(place.failures - 1, most));
     return *place.unclaimed_for >= settings_.grace + deference;
   }
   if (is_warm_for(service, sight)) return true;
@@ -243,13 +262,18 @@ bool FleetAgent::founds(const Sight& sight) const {
   return sight.permit && sight.services.contains(*sight.permit) && now_ >= found_after_;
 }
 
-void FleetAgent::give_up(const std::string& why) {
+void FleetAgent::give_up(const std::string& why, bool ended_joiner) {
   if (plan_.order.service.empty()) return;
   plan_.news.push_back(fmt::format("Gave up {}, because {}.", plan_.order.service, why));
   if (auto place = places_.find(plan_.order.service); place != places_.end()) {
     ++place->second.failures;
+    place->second.ends_joiner = ended_joiner;
   }
   if (!claim_) found_after_ = now_ + kFoundAgainAfter;
+  drop_claim();
+}
+
+void FleetAgent::drop_claim() {
   claim_.reset();
   given_up_at_beat_ = registry_.last_beat();
 }

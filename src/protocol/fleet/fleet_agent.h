@@ -33,6 +33,9 @@ struct Report {
   bool has_standby = false;  // so its primary holds all output, for a warm spare
 };
 
+// It is joining, or a member. Only then does the machine give up its copies of other services.
+bool is_placed(const std::optional<Report>& replica);
+
 struct Sight {
   std::optional<Report> replica;
   bool replica_failed = false;  // since the last step it has ended, or not started, unasked
@@ -42,6 +45,7 @@ struct Sight {
   std::set<std::string> services;
   std::optional<std::string> permit;
   std::set<std::string> warm;  // the services that it has warm copies of
+  bool has_copies = false;     // warm or not
 };
 
 // What the replica should be.
@@ -57,6 +61,8 @@ struct Plan {
   std::vector<Change> changes;
   std::vector<std::string> news;  // sentences for the log
   Duration pause{};               // until the next step
+  // It is getting no place, so the machine may begin copies beside it.
+  bool replica_is_idle = false;
 };
 
 class FleetAgent {
@@ -84,8 +90,9 @@ class FleetAgent {
     uint64_t epoch = 0;
     Duration open_for{};
     std::optional<Duration> unclaimed_for;
-    int failures = 0;  // of this machine's, to fill it
-    uint64_t lot = 0;  // so that spares which see the same places try different ones
+    int failures = 0;          // of this machine's, to fill it
+    bool ends_joiner = false;  // the last came in mid-join, as for a file that the machine lacks
+    uint64_t lot = 0;          // so that spares which see the same places try different ones
   };
 
   // Where the replica has its image from.
@@ -97,12 +104,15 @@ class FleetAgent {
   void review_claim(const Sight& sight, Duration elapsed);
   void keep_claims(const Sight& sight);
   void look_for_place(const Sight& sight);
+  bool has_better_place(const Sight& sight) const;
+  std::pair<int, bool> rank_of(const std::string& service, const Sight& sight) const;
   bool may_fill(const std::string& service, const Sight& sight) const;
   bool is_warm_for(const std::string& service, const Sight& sight) const;
   bool has_waited_for(const std::string& service, const Sight& sight) const;
   void give_order(const Sight& sight);
   bool founds(const Sight& sight) const;
-  void give_up(const std::string& why);
+  void give_up(const std::string& why, bool ended_joiner = false);
+  void drop_claim();
 
   void post(const std::string& key, uint64_t epoch);
   void remove(const std::string& key);

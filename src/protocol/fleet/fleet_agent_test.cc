@@ -23,11 +23,14 @@ class FleetAgentTest : public testing::Test {
     if (offered_epoch != 0) {
       registry[offer_key("pay")] = encode_notice({"p", offering_host, 1, offered_epoch, ++beat});
     }
+    if (other_is_offered)
+      registry[offer_key("other")] = encode_notice({"q", offering_host, 3, 1, ++beat});
     if (rival_lives) registry[claim_key("pay")] = encode_notice({"rival", "r", 2, 1, ++beat});
     sight.registry = arbiter_is_up ? std::optional(registry) : std::nullopt;
     Plan plan = agent.step(now, sight);
     sight.replica_failed = false;
     order = plan.order;
+    replica_is_idle = plan.replica_is_idle;
     for (const Change& change : plan.changes) {
       if (change.to) registry[change.key] = *change.to;
       if (!change.to) registry.erase(change.key);
@@ -40,10 +43,12 @@ class FleetAgentTest : public testing::Test {
   Sight sight{.services = {"pay", "other"}};
   VacancyRegistry registry;
   Order order;
+  bool replica_is_idle = false;
   Time now{1h};
   uint64_t offered_epoch = 1;
   std::string offering_host = "there";
   uint64_t beat = 0;
+  bool other_is_offered = false;
   bool rival_lives = false;
   bool arbiter_is_up = true;
 };
@@ -111,6 +116,49 @@ TEST_F(FleetAgentTest, LeavesAPlaceThatItFailedAtToOthersForLongerEachTime) {
     EXPECT_FALSE(registry.contains(claim_key("pay")));
     EXPECT_THAT(run_until_order(claimed), about(wait));
   }
+}
+
+TEST_F(FleetAgentTest, AndForFarLongerIfEachTryIsAJoinThatCostsItsCopies) {
+  sight.has_copies = true;
+  for (int wait_s : {1, 2, 4, 8, 16, 32, 64, 128, 256, 256}) {
+    run_until_order(claimed);
+    become(Role::kJoining);
+    step();
+    sight.replica.reset();
+    sight.replica_failed = true;
+    step();
+    EXPECT_THAT(run_until_order(claimed, 10min), about(wait_s * 1s + 500ms));
+  }
+}
+
+TEST_F(FleetAgentTest, ClaimThatHasYetToJoinMakesWayForAPairThatCountsOnItsCopy) {
+  sight.warm = {"other"};
+  run_until_order(claimed);
+  become(Role::kSpare);
+  other_is_offered = true;
+  EXPECT_LE(run_until_order({"other", 1}), 100ms);
+  EXPECT_FALSE(registry.contains(claim_key("pay")));
+}
+
+TEST_F(FleetAgentTest, ButNotIfItIsWarmTooUntilItHasFailedThere) {
+  sight.warm = {"pay", "other"};
+  run_until_order(claimed);
+  sight.warm = {"other"};
+  become(Role::kSpare);
+  other_is_offered = true;
+  EXPECT_THAT(run_until_order({"other", 1}), about(4s));
+}
+
+TEST_F(FleetAgentTest, CopiesAreBegunBesideAReplicaOnlyOnceItIsGettingNowhere) {
+  run_until_order(claimed);
+  become(Role::kSpare);
+  run(1s);
+  EXPECT_FALSE(replica_is_idle);
+  run(2s);
+  EXPECT_TRUE(replica_is_idle);
+  become(Role::kJoining);
+  step();
+  EXPECT_FALSE(replica_is_idle);
 }
 
 TEST_F(FleetAgentTest, GivesUpIfItsReplicaNeverGetsToJoinButKeepsTheImage) {

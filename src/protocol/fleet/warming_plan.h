@@ -34,6 +34,8 @@ class WarmingPlan {
   bool wants_machines(Time now) const { return now >= next_choice_; }
   // Gives the services to have copies of: at most one more than are running.
   std::set<std::string> step(Time now, const Sight& sight);
+  // That copy has become the machine's replica, or has made way for it.
+  void forget(const std::string& service) { copies_.erase(service); }
   // The machine has taken a place, and has ended its copies.
   void clear() {
     copies_.clear();
