@@ -4,9 +4,13 @@ groups:
   - name: abreast
     rules:
       - alert: AbreastNotServing
-        # A service whose machines have all gone has no series left, so its past stands in for it.
+        # A service is wanted while any machine has settings for it, or runs it. For a machine that
+        # no longer says which those are, its past stands in.
         expr: |
-          max by (service) (last_over_time(abreast_live{service!=""}[1h]))
+          max by (service) (
+            abreast_configured
+              or abreast_live{service!=""}
+              or (last_over_time(abreast_live{service!=""}[1h]) unless on (instance) abreast_configured))
             unless on (service) abreast_serving == 1
         for: 30s
         labels: {severity: critical}

@@ -32,6 +32,27 @@ tests:
           - {labels: '{alertname="AbreastMachineDown"}', value: 1}
           - {labels: '{alertname="AbreastNotServing",service="s"}', value: 1}
 
+  - name: a fleet's machines come back to the pool, from a service that is lost and one that is retired
+    interval: 1m
+    input_series:
+      - {series: 'abreast_live{service="lost",instance="m1"}', values: 1x4 stale}
+      - {series: 'abreast_serving{service="lost",instance="m1"}', values: 1x4 stale}
+      - {series: 'abreast_live{service="calm",instance="m2"}', values: 1x4 stale}
+      - {series: 'abreast_serving{service="calm",instance="m2"}', values: 1x4 stale}
+      - {series: 'abreast_live{instance="m1"}', values: _x5 1x90}
+      - {series: 'abreast_live{instance="m2"}', values: _x5 1x90}
+      - {series: 'abreast_configured{service="lost",instance="m1"}', values: 1x95}
+      - {series: 'abreast_configured{service="lost",instance="m2"}', values: 1x95}
+      - {series: 'abreast_configured{service="calm",instance="m1"}', values: 1x3 stale}
+      - {series: 'abreast_configured{service="calm",instance="m2"}', values: 1x3 stale}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m}
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: &lost
+          - {labels: '{alertname="AbreastNotServing",service="lost"}', value: 1}
+      - {expr: *firing, eval_time: 90m, exp_samples: *lost}
+
   - name: a disk fails, and only one is left
     interval: 1m
     input_series:

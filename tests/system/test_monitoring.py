@@ -67,6 +67,24 @@ class Monitoring(SystemTest):
         self.assertAlmostEqual(alone["abreast_last_failover_timestamp_seconds"], time.time(), -2)
         self.check_documents(set(alone))
 
+    def test_every_machine_of_a_fleet_names_the_services_that_it_has_files_for(self):
+        lab = self.start_lab(pairs=1, spares=1, cards=4096, set=SMALL_PAIRS)
+
+        def expect(*services):
+            def named(machine):
+                text = self.get(lab, machine, "/metrics")[1]
+                return re.findall(rf'(?m)^abreast_configured{{machine="{machine}",service="(\w+)"}} 1$', text)
+
+            lab.wait_for(f"{services}", lambda now: all(named(each) == list(services) for each in now["machines"]))
+
+        expect("pair1")
+        new = Path(lab.layout.file("services/south.toml"))
+        new.write_text('[service]\naddress = "198.18.0.99"\n')
+        expect("pair1", "south")
+        self.assertIn("abreast_configured", self.metrics(lab, lab.status()["primary"]))
+        new.unlink()
+        expect("pair1")
+
     def check_documents(self, served):
         rules = Path(ROOT, "packaging/alerts.yml").read_text()
         self.assertLessEqual(set(re.findall(r"abreast_\w+", rules)), served)

@@ -171,6 +171,16 @@ void add_refused_calls(Families& families, const Json& refusals) {
   }
 }
 
+// A fleet's machine names all that it has files for, whichever it works for.
+void add_configured(Families& families, const Json& measures) {
+  for (const Json& service : measures.value("services", Json::array({measures.at("service")}))) {
+    if (!service.is_string()) continue;
+    auto& labels = families.add("configured", "1 for each service in the settings.", 1.0).label;
+    std::erase_if(labels, [](const ClientMetric::Label& label) { return label.name == "service"; });
+    labels.push_back({"service", service});
+  }
+}
+
 void add_last_failover(Families& families, const Json& events) {
   auto last = std::find_if(events.rbegin(), events.rend(),
                            [](const Json& event) { return event.at("kind") == "failover"; });
@@ -194,6 +204,7 @@ std::string metrics_text(const Sample& sample) {
     families.add("role", "1 for the role that this machine has.", measures.at("role") == role)
         .label.push_back({"role", role});
   }
+  add_configured(families, measures);
   add_plain(families, measures);
   families.add("backup_deaf", "Whether a backup that is meant to hear the clients does not.",
                measures.value("backup_hears", Json()) == false);

@@ -196,6 +196,10 @@ void FleetAgentLoop::publish() {
   }
   if (presence.is_like(published_) && Clock::now() < publish_at_) return;
   presence.files = config::list_services(config_.fleet);
+  {
+    std::lock_guard lock(mutex_);
+    services_ = presence.files;
+  }
   presence.room_bytes = copies_.room_bytes();
   presence.interval_ms = config_.arbiter.touch_interval / 1ms;
   presence.written_unix_ms = wall_clock() / 1ms;
@@ -237,6 +241,7 @@ std::string FleetAgentLoop::answer(std::string_view command) {
   std::lock_guard lock(mutex_);
   if (!status.is_object()) status = status_;
   status["copies"] = status_.value("copies", Json::object());
+  if (command == "measures") status["services"] = services_;
   return json_text(status);
 }
 

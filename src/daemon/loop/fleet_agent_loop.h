@@ -74,8 +74,9 @@ class FleetAgentLoop {
   Time publish_at_{};
   std::atomic<Time> stepped_at_ = Clock::now();
 
-  std::mutex mutex_;  // for status_, which the admin and web threads read
+  std::mutex mutex_;  // for the next two, which the admin and web threads read
   Json status_;
+  std::set<std::string> services_ = config::list_services(config_.fleet);
   admin::AdminServer admin_;
   std::shared_ptr<admin::Web> web_;
 };
