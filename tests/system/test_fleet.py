@@ -9,7 +9,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from lab import processes
+from lab import arbiter, processes
 from lab.fleet import SMALL_PAIRS, changed_pairs, loads
 from lab.single_faults import LASTING_S, wait_steady
 from lab.state import State
@@ -339,6 +339,21 @@ class Pool(FleetTest):
             self.assertEqual([pair["serving"] for pair in during["pairs"].values()], [False, True])
             self.assertEqual(changed_pairs(first, lab.restart(30)), {"pair1"})
             self.prove_backup(lab)
+
+    def test_a_pair_that_says_protected_just_after_a_restart_of_etcd_outlives_its_backup(self):
+        lab = self.start_lab(pairs=1, spares=0)
+        wait_steady(lab)
+        lab.fault("kill arbiter")
+        lab.fault("restart")
+        lab.wait_for("etcd", lambda _: arbiter.is_healthy(lab.state()), 30)
+        lab.wait_protected(30)
+        lab.fault("pause backup")
+        time.sleep(LASTING_S)
+        serving = lab.status()["serving"]
+        lab.fault("resume")
+        lab.wait_protected(30)
+        with self.known_bug(1050):
+            self.assertTrue(serving)
 
     def test_a_dropped_backup_keeps_its_image_until_its_place_is_filled(self):
         lab = self.start_lab(pairs=1, spares=1, settings=["fleet.grace_ms=3000", COLD])
