@@ -164,7 +164,8 @@ struct Connection {
   uint8_t backoff = 0;
   uint8_t unearned_repeats = 0;
   uint8_t unanswered_checks = 0;
-  std::array<uint8_t, 5> unused{};
+  uint8_t offered_window_shift = 0;  // in our SYN. Release 0.1.0 offered 3, and left this 0
+  std::array<uint8_t, 4> unused{};
 };
 
 // If the server has set any of the rarer options, the tail has them all, in 32 bits each.

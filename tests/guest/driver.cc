@@ -177,19 +177,22 @@ void Driver::overwrite_with(const Driver& twin) {
   next_timer_ns_ = twin.next_timer_ns_;
 }
 
-std::unique_ptr<Driver> Driver::hand_over(GuestProcess::Options options) {
+std::unique_ptr<Driver> Driver::hand_over(GuestProcess::Options options,
+                                          const std::function<void(MutableBytes)>& alter) {
   ABREAST_CHECK(parked_);
   const guest::Bequest bequest = process_.bequest();
   const Descriptor stream = process_.hand_over_files();
-  const Descriptor copy(memfd_create("state", MFD_CLOEXEC));
+  Buffer state;
   for (bool is_sending = true; is_sending; std::this_thread::sleep_for(100us)) {
     is_sending = process_.is_checking_files();
     for (ssize_t count = 0;
          (count = recv(stream.get(), scratch_.data(), scratch_.size(), MSG_DONTWAIT)) > 0;)
-      ABREAST_CHECK(write(copy.get(), scratch_.data(), count) == count);
+      append(state, Bytes(scratch_).first(count));
   }
   kill(process_.pid(), SIGKILL);
-  lseek(copy.get(), 0, SEEK_SET);
+  if (alter) alter(state);
+  const Descriptor copy(memfd_create("state", MFD_CLOEXEC));
+  ABREAST_CHECK(pwrite(copy.get(), state.data(), state.size(), 0) == std::ssize(state));
   options.last_files_fd = copy.get();
   auto next = std::make_unique<Driver>(std::move(options));
   const Region window = next->process_.layout().back();

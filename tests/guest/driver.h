@@ -69,7 +69,9 @@ class Driver {
   // Both must be parked.
   void overwrite_with(const Driver& twin);
   // It must be parked, and is killed. Gives the next build's guest, in its first park.
-  std::unique_ptr<Driver> hand_over(GuestProcess::Options options);
+  // `alter` is given the stream of guest/volume_stream.h on its way.
+  std::unique_ptr<Driver> hand_over(GuestProcess::Options options,
+                                    const std::function<void(MutableBytes)>& alter = {});
   // Calls `visit` with each stretch of the image that exists.
   void for_each_extent(const std::function<void(uint64_t offset, Bytes bytes)>& visit) const;
 

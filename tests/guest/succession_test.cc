@@ -7,6 +7,7 @@
 
 #include "client.h"
 #include "guest/state_records.h"
+#include "guest/volume_stream.h"
 #include "support/known_bug.h"
 
 namespace abreast::launch {
@@ -19,6 +20,20 @@ GuestProcess::Options storing_options(size_t cores = 1) {
   options.cores = cores;
   options.destinations = {*wire::Destination::parse("198.19.0.0:9000")};
   return options;
+}
+
+// As release 0.1.0 has written them.
+void clear_window_shifts(MutableBytes stream) {
+  for (Reader records(stream); !records.done();) {
+    const auto header = records.take<guest::VolumeRecord>().value();
+    Reader block(records.take_bytes(header.path_bytes + header.bytes).value());
+    if (header.kind != guest::VolumeRecord::Kind::kState) continue;
+    while (const auto record = guest::state::take_record(block)) {
+      if (record->tag != guest::state::Tag::kConnection) continue;
+      stream[record->body.data() - stream.data() +
+             offsetof(guest::state::Connection, offered_window_shift)] = 0;
+    }
+  }
 }
 
 class Succession : public testing::Test {
@@ -51,9 +66,10 @@ class Succession : public testing::Test {
     run_until(ServerPhase::kEnded);
   }
 
-  void start_next(GuestProcess::Options options = storing_options()) {
+  void start_next(GuestProcess::Options options = storing_options(),
+                  const std::function<void(MutableBytes)>& alter = {}) {
     guest_->run(wire::Batch::kCut);
-    guest_ = guest_->hand_over(std::move(options));
+    guest_ = guest_->hand_over(std::move(options), alter);
     for (Client& client : clients_) client.guest = guest_.get();
     run_until(ServerPhase::kServing);
   }
@@ -202,6 +218,31 @@ TEST_F(Succession, HandshakesAndClosesGoOn) {
   deploy();  // in TIME_WAIT
   EXPECT_EQ(closed.wait(10s).closed, std::vector{closed.record.incarnation});
   EXPECT_FALSE(closed.reset);
+}
+
+TEST_F(Succession, AWindowKeepsTheShiftThatItsConnectionBeganWith) {  // bug 1060
+  auto shift_of = [](Client& client) -> int {
+    client.send("count\n");
+    return client.run().packets.at(0).record.window_shift;
+  };
+  start();
+  Client& early = connected();
+  Client& half_open = new_client();
+  half_open.send_syn();
+  guest_->run();  // the SYN-ACK is lost
+  end_server();
+  start_next(storing_options(), clear_window_shifts);
+  const Output repeats = half_open.wait(3s);
+  ASSERT_TRUE(half_open.opened);
+  EXPECT_EQ(+repeats.packets.at(0).segment.options.window_shift, 3);
+  half_open.acknowledge();
+  half_open.run();
+  Client& late = connected();
+  for (int round = 0; round < 2; ++round, deploy()) {
+    EXPECT_EQ(shift_of(early), 3);
+    EXPECT_EQ(shift_of(half_open), 3);
+    EXPECT_EQ(shift_of(late), 6);
+  }
 }
 
 TEST_F(Succession, ADialGoesOnAndItsNameIsNotUsedAgain) {

@@ -1,6 +1,8 @@
 """What an earlier release has stored runs on under this one. docs/compatibility.md says how to run this."""
 
 import os
+import socket
+import struct
 from pathlib import Path
 
 from lab.layout import built
@@ -8,6 +10,7 @@ from lab.single_faults import wait_steady
 from lab.state import State
 from support import obliging
 from support.obliging import ask
+from test_deploy import PATIENT, storing
 from test_input_log import COUNTER, SELDOM, UNREAD_CODE, InputLogTest
 
 
@@ -17,7 +20,26 @@ def install(lab, program):
             state.nodes[machine].command[0] = program
 
 
+def offered_window(client):
+    """Linux's tcpi_snd_wnd."""
+    return struct.unpack_from("I", client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 256), 228)[0]
+
+
 class PreviousRelease(InputLogTest):
+    def test_its_connections_keep_their_windows_under_the_new_runtime(self):
+        lab = self.start_lab(guest=storing(), storage=None, unstarted=True)
+        install(lab, str(Path(os.environ["PREVIOUS_BUILD"], "abreast").resolve()))
+        lab.restart(30)
+        client = self.connect(lab, timeout_s=30)
+        self.assertEqual(ask(client, "os.write(ledger, b'1')"), 1)
+        window = offered_window(client)
+        self.cut_power(lab, lambda: install(lab, built("abreast")))
+        for size in 2, 3:
+            wait_steady(lab, 30)
+            self.assert_succeeds(lab.deploy(storing(), *PATIENT))
+            self.assertEqual(ask(client, "os.write(ledger, b'1') and os.fstat(ledger).st_size"), size)
+            self.assertAlmostEqual(offered_window(client), window, delta=window / 4)
+
     def test_its_store_its_input_log_and_its_archive_run_until_the_runtime_is_replaced(self):
         def on_archive(program, command, *options):
             self.assert_succeeds(lab.run_on("a", [program, command, lab.layout.file("archive"), *options]))

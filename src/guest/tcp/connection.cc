@@ -210,7 +210,8 @@ size_t Connection::window_growth(bool reading) const {
   const size_t capacity =
       window.capacity(unread.size(), buffer_bytes, reading) +
       (may_be_wide ? window.capacity_for_upload(round_trip::least_ns(*this)) : 0);
-  return beyond(unread.size() + block.receive_window, capacity) >> shift << shift;
+  const size_t widest = std::min(beyond(unread.size(), capacity), size_t{UINT16_MAX} << shift);
+  return beyond(block.receive_window, widest) >> shift << shift;
 }
 
 void Connection::expect_data(size_t bytes) {

@@ -57,7 +57,7 @@ class Connection final : public TcpSocket {
   uint32_t outstanding() const { return written_end - block.acknowledged_end; }
   // Of our window: the one that our SYN offers, and the one in force. A mount has no use for any.
   uint8_t offered_window_shift() const {
-    return wire::is_mount(tuple.client) ? 0 : ReceiveWindow::kShift;
+    return wire::is_mount(tuple.client) ? 0 : block.offered_window_shift;
   }
   uint8_t window_shift() const { return block.scales_window ? offered_window_shift() : 0; }
   // Null for most.

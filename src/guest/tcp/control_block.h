@@ -80,6 +80,7 @@ struct ControlBlock {
   uint32_t offered_window = 0;  // which lags behind that until the edge can move by an MSS
   uint8_t peer_window_shift = 0;
   OwedAck owed_ack = OwedAck::kNone;
+  uint8_t offered_window_shift : 4 = 0;  // in our SYN, and so for life
   bool scales_window : 1 = false;
   bool is_timing : 1 = false;
   bool was_rewound : 1 = false;  // for the loss that is being recovered, so all is sent again

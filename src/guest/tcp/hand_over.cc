@@ -32,8 +32,11 @@ void write_bytes(const ChunkQueue& queue, state::Writer& writer) {
 constexpr uint32_t kUsPerMean = kTickNs / 1000 / 8;
 constexpr uint32_t kUsPerDeviation = kTickNs / 1000 / 4;
 
-static_assert(ReceiveWindow::kShift == 6,
-              "Peers remember our window's shift through a deploy, but state::Connection lacks it");
+uint8_t offered_window_shift(const Form& form) {
+  constexpr uint8_t kUnrecordedShift = 3;
+  static_assert(ReceiveWindow::kShift != 0);
+  return form.offered_window_shift != 0 ? form.offered_window_shift : kUnrecordedShift;
+}
 
 void describe_block(const ControlBlock& block, Form& form) {
   form.state = block.state;
@@ -56,6 +59,7 @@ void describe_block(const ControlBlock& block, Form& form) {
   form.round_trip_deviation_us = block.round_trip.four_deviations * kUsPerDeviation;
   form.mss = block.mss;
   form.peer_window_shift = block.peer_window_shift;
+  form.offered_window_shift = block.offered_window_shift;
 }
 
 ControlBlock restored_block(const Form& form) {
@@ -78,6 +82,7 @@ ControlBlock restored_block(const Form& form) {
       .receive_window = form.receive_window,
       .offered_window = form.offered_window,
       .peer_window_shift = form.peer_window_shift,
+      .offered_window_shift = offered_window_shift(form),
       .scales_window = form.has(Form::kScalesWindow)};
   if (form.has(Form::kDelaysAck)) block.owed_ack = ControlBlock::OwedAck::kDelayed;
   block.congestion.restore(form);

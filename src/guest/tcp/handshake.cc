@@ -27,7 +27,8 @@ void open_block(Connection& connection, State state, uint32_t initial) {
                       .recovery_end = initial,
                       .mss = std::min(kAssumedMss, own_mss()),
                       .receive_window = ReceiveWindow::kLeastBytes,
-                      .offered_window = ReceiveWindow::kLeastBytes};
+                      .offered_window = ReceiveWindow::kLeastBytes,
+                      .offered_window_shift = ReceiveWindow::kShift};
 }
 
 void take_syn(Connection& connection, const Segment& syn) {

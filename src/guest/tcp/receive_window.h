@@ -19,7 +19,7 @@ class ReceiveWindow {
   static constexpr size_t kLeastBytes = 16 << 10;
   // Of the window alone, until the client has proved to upload.
   static constexpr size_t kMostBytes = UINT16_MAX;
-  // Peers remember it through a deploy. So to change it, first add it to state::Connection.
+  // For new connections. One that an earlier runtime has opened keeps that one's.
   static constexpr uint8_t kShift = 6;
   // An ACK waits for the disks, so even a near upload moves only one window for each sync.
   static constexpr size_t kNearUploadBytes = 8 * kMostBytes;
