@@ -111,6 +111,16 @@ TEST_F(Dial, WithoutBlockingWakesTheEpollThatWatchedItBeforeAndKeepsItsDuplicate
   EXPECT_EQ(call("write 0 PAY"), "3");
 }
 
+TEST_F(Dial, IsNotConnectedAfterBothFins) {  // bug 984
+  establish();
+  EXPECT_EQ(call("finish"), "0");
+  EXPECT_EQ(call("peer"), "0");
+  issuer.send("BYE", wire::kAck | wire::kFin);
+  EXPECT_EQ(call("peer"), "ENOTCONN");
+  EXPECT_EQ(call("finish"), "ENOTCONN");
+  EXPECT_EQ(call("read"), "BYE");
+}
+
 // That is also what a blocking call comes to, when it is restarted after a signal's handler.
 TEST_F(Dial, TheFirstCallToFindItAnsweredSucceeds) {
   call("nonblocking");

@@ -147,10 +147,29 @@ void a_server_dials_itself() {
   ABREAST_CHECK(fails(send(called, "x", 1, MSG_NOSIGNAL), EPIPE));
 }
 
+bool is_unconnected(int fd) {
+  sockaddr_storage peer{};
+  socklen_t length = sizeof peer;
+  return fails(getpeername(fd, reinterpret_cast<sockaddr*>(&peer), &length), ENOTCONN) &&
+         fails(shutdown(fd, SHUT_RDWR), ENOTCONN);
+}
+
+void both_fins_end_a_connection() {
+  const int listener = bound(SOCK_STREAM);
+  const int caller = dial(SOCK_STREAM, Address(listener));
+  const int called = accept(listener, nullptr, nullptr);
+  ABREAST_CHECK(shutdown(caller, SHUT_WR) == 0 && await(called, POLLRDHUP) == POLLRDHUP);
+  ABREAST_CHECK(!is_unconnected(caller) && !is_unconnected(called));
+  ABREAST_CHECK(write(called, "x", 1) == 1 && close(called) == 0 && await(caller, 0) == POLLHUP);
+  char letter = 0;
+  ABREAST_CHECK(is_unconnected(caller) && read(caller, &letter, 1) == 1);
+}
+
 void callers_of_a_closed_listener_are_reset() {
   const int listener = bound(SOCK_STREAM);
   const int caller = dial(SOCK_STREAM, Address(listener));
   ABREAST_CHECK(await(listener, POLLIN) == POLLIN && close(listener) == 0);
+  ABREAST_CHECK((await(caller, 0) & POLLERR) != 0 && is_unconnected(caller));
   char letter = 0;
   ABREAST_CHECK(fails(read(caller, &letter, 1), ECONNRESET) && read(caller, &letter, 1) == 0);
 }
@@ -231,6 +250,7 @@ int main(int count, char** arguments) {
                      {"many", many_datagrams_go_in_one_call},
                      {"shutdown", shutdown_wakes_a_reader},
                      {"itself", a_server_dials_itself},
+                     {"fins", both_fins_end_a_connection},
                      {"reset", callers_of_a_closed_listener_are_reset},
                      {"interfaces", interfaces_are_listed}});
 }

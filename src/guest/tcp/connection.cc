@@ -148,12 +148,12 @@ void Connection::finish_writing() {
 
 long Connection::shutdown(int how) {
   if (how != SHUT_RD && how != SHUT_WR && how != SHUT_RDWR) return -EINVAL;
-  if (!has_pcb) return -ENOTCONN;
   if (dialling()) {
     Focus focus(*this);
     abort(ECONNRESET, false);
     return 0;
   }
+  if (!connected()) return -ENOTCONN;
   if (how != SHUT_WR) reading_shut = true;
   if (how != SHUT_RD) finish_writing();
   notify(readiness());

@@ -44,7 +44,8 @@ class Connection final : public TcpSocket {
   void settle_lease(size_t read_bytes, Bytes written) override;
 
   long connect(int fd, const SocketAddress& peer) override;  // in connect.cc
-  bool connected() const override { return has_pcb && answered; }
+  // In TIME_WAIT, Linux has closed the socket, and keeps only the tuple.
+  bool connected() const override { return has_pcb && answered && !block.in_time_wait(); }
   long shutdown(int how) override;
   SocketAddress own_address() const override;
   SocketAddress peer_address() const override;

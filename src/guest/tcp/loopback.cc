@@ -46,8 +46,14 @@ uint32_t LoopbackEnd::readiness() {
          (error != 0 ? uint32_t{EPOLLERR} : 0);
 }
 
+// Until a reset, or both FINs.
+bool LoopbackEnd::connected() const {
+  return !end_.has_error() && !(writing_is_over_ && end_.peer_has_finished());
+}
+
 long LoopbackEnd::shutdown(int how) {
   if (how != SHUT_RD && how != SHUT_WR && how != SHUT_RDWR) return -EINVAL;
+  if (!connected()) return -ENOTCONN;
   reading_is_shut_ |= how != SHUT_WR;
   writing_is_over_ |= how != SHUT_RD;
   how == SHUT_RD ? notify(EPOLLIN | EPOLLRDHUP | EPOLLHUP) : end_.stop_writing();

@@ -23,7 +23,7 @@ class LoopbackEnd final : public TcpSocket {
   size_t unread_bytes() const override { return end_.unread_bytes(); }
 
   long connect(int, const SocketAddress&) override { return -EISCONN; }
-  bool connected() const override { return true; }
+  bool connected() const override;
   long shutdown(int how) override;
   SocketAddress own_address() const override { return own_.in_family(options.family); }
   SocketAddress peer_address() const override { return peer_.in_family(options.family); }
