@@ -194,6 +194,16 @@ class Stopping(PowerCutTest):
         lab.wait_new_epoch(before, SERVES_WITHIN_S)
         self.assertEqual(count(), 2)
 
+    def test_and_boots_etcd_after_a_stop_that_has_failed_without_it(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        for words in ("kill arbiter", "stop all", "restart"):
+            lab.fault(words)
+        members = lab.state().members
+        lab.wait_for("etcd", lambda _: all(lab.state().nodes[member].process for member in members), 30)
+        lab.wait_protected(PROTECTED_WITHIN_S)
+        self.assertEqual(count(), 2)
+
     def test_a_second_stop_succeeds_and_no_order_comes_back_with_a_snapshot_of_etcd(self):
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)

@@ -1,6 +1,7 @@
 """The actions and targets of `./run lab fault`."""
 
 import itertools
+import os
 import signal
 import time
 
@@ -119,9 +120,15 @@ def _resume(state):
 def _stop_all(state):
     from lab.commands import abreast_command, run_on
 
-    machine = _require(_roles(state), "primary")
-    power.start_helper(state, "stop", run_on, state, machine, abreast_command(state, machine, ["stop", "--yes"]))
-    state.stopping = [state.nodes[machine].process for machine in state.machines]
+    def stop():
+        giver = processes.start_daemon(lambda: run_on(state, primary, command), state.layout.log("stop"))
+        # After a stop that has failed, the machines would never end.
+        if os.waitpid(giver[0], 0)[1] == 0:
+            processes.wait_until_gone([state.nodes[machine].process for machine in state.machines])
+
+    primary = _require(_roles(state), "primary")
+    command = abreast_command(state, primary, ["stop", "--yes"])
+    state.stopping = [*filter(processes.is_alive, state.stopping), power.start_helper(state, "stop", stop)]
 
 
 def _restart(state):

@@ -42,7 +42,7 @@ class State:
         self.killed_guests = saved.get("killed_guests", [])
         self.throttles = saved.get("throttles", {})  # the daemons of `slow`, by machine
         self.crowds = saved.get("crowds", {})  # those of `crowd`
-        self.stopping = saved.get("stopping", [])  # the processes that `stop all` is to end
+        self.stopping = saved.get("stopping", [])  # processes that live until `stop all` is over
         self.disk_sync_ms = saved.get("disk_sync_ms", 0)
         self.cores = saved.get("cores", {})  # of each machine and of "clients", with --machine-cores
 
