@@ -17,6 +17,16 @@ A primary that is patient leaves that time out when it tells its backup how long
 **Cost.** Each silent death is noticed 70 ms later. A request that died with the primary in its last moments can so miss the client's first repeat, at 0.2 s, and wait for the second, at 0.6.
 Unit tests that timed a failover allow those 70 ms, as `kGrace`, and no more.
 
+Outside testing later measured it, as bug 983. These are `takeover.gap_ms` after `kill primary`, with one client, in one lab on four cores while others compiled:
+
+| build | no spare | a warm spare |
+|---|---|---|
+| `d448d301` | 194 to 208, and 3 of 12 at 200 or more | 242 to 303, all 12 |
+| the same with `peer_timeout_ms = 90`, which turns the patience off | | 164 to 217, and 1 of 6 over 200 |
+| `94e9f9b8` | 127 to 137 | 161 to 191, none of 6 |
+
+So this choice gave up rule 11's 200 ms too, though the table above holds that only against another option. 190 ms leave 10 for the swap, and none for pairing. The patience stays, since a copy is worth more than 70 ms, and no client waited for over 0.3 s. The rule now states the times as they are.
+
 **What is left.** A longer pause still costs the place, unless it is a backup's whose kernel answers. [Any limit has that line somewhere](what-two-machines-cannot-decide.md).
 
 **Tests.** `BackupKeepsItsPlaceThroughAFirstPauseOfItsWholeMachine` and `AndSoDoesEitherReplicaWheneverThatBegins` in [triage_test.cc](../src/protocol/replica/triage_test.cc).
