@@ -90,6 +90,18 @@ class Signal(ServerTest):
             self.assertEqual(signal("primary", "SIGHUP").returncode, 0)
             lab.wait_for("another reload", lambda _: reloads(idle) == 2)
 
+    def test_an_id_stands_for_one_signal_and_outlasts_a_restart(self):
+        def give(name):
+            lab.command("abreast", "primary", "signal", name, "--id", "7", "--unrehearsed")
+            return ask(self.connect(lab, 30), "heard")
+
+        handle = "import signal; heard = []\nfor number in 1, 10: signal.signal(number, lambda n, _: heard.append(n))"
+        lab = self.start_server([*obliging.COMMAND[:-1], handle + obliging.SERVER], storage=None)
+        self.assertEqual([give(name) for name in ("HUP", "USR1", "USR1")], [[1], [1, 10], [1, 10]])
+        lab.command("abreast", "primary", "restart", "--yes")
+        wait_steady(lab, 30)
+        self.assertEqual(give("HUP"), [])
+
     def test_a_signal_to_a_lone_primary_outlasts_a_power_cut(self):
         lab = self.start_server(obliging.COMMAND, storage=None)
         client = self.connect(lab, 30)

@@ -36,6 +36,13 @@ std::optional<SignalOrder> SignalOrder::from_command(const std::string& command)
   return order;
 }
 
+// SIGHUP's is its id. None is 0, which would make it a rehearsal.
+uint64_t SignalOrder::key() const {
+  constexpr uint64_t kFarApart = 0x9e3779b97f4a7c15;
+  const uint64_t mask = (signal - SIGHUP) * kFarApart;
+  return id == mask ? id : id ^ mask;
+}
+
 std::string SignalOrder::name() const { return fmt::format("SIG{}", sigabbrev_np(signal)); }
 
 std::string SignalOrder::command() const {

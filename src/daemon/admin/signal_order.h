@@ -16,8 +16,10 @@ struct SignalOrder {
 
   std::string name() const;
   std::string command() const;
+  // The guest knows an order by this alone, so it differs for each signal that has the same id.
+  uint64_t key() const;
   wire::Order order() const {
-    return {.kind = wire::Order::kSignal, .signal = signal, .value = id};
+    return {.kind = wire::Order::kSignal, .signal = signal, .value = key()};
   }
 
   uint8_t signal = 0;

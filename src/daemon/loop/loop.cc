@@ -299,10 +299,10 @@ Loop::Answer Loop::give_signal(const admin::SignalOrder& signal) {
   if (!signal.only_asks && !node_.give(signal.order()))
     throw Error("This machine does not serve just now.");
   const auto& guest = environment_.guest();
-  const char* outcome = guest.has_had_signal(signal.id)            ? "given"
-                        : guest.unhandled_signal_id() == signal.id ? "unhandled"
-                                                                   : "waiting";
-  if (!signal.only_asks && guest.has_had_signal(signal.id))
+  const char* outcome = guest.has_had_signal(signal.key())            ? "given"
+                        : guest.unhandled_signal_id() == signal.key() ? "unhandled"
+                                                                      : "waiting";
+  if (!signal.only_asks && guest.has_had_signal(signal.key()))
     spdlog::info("An operator has given the server {}, with id {}.", signal.name(), signal.id);
   return [outcome] { return fmt::format(R"({{"outcome": "{}"}})", outcome); };
 }

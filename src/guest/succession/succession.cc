@@ -60,13 +60,15 @@ void rehearse_signal(int signal) {
   send_from_manager(signal);
 }
 
-void write_limits(state::Writer& writer) {
+// What operators have ordered outlasts even a restart.
+void write_orders(state::Writer& writer) {
   for (Limit limit : kEveryLimit) {
     // The files' own two go with the files.
     if (limit == Limit::kFiles || limit == Limit::kFileNames) continue;
     writer.add_named(state::GivenLimit{gauge(limit).given / row_of(limit).unit},
                      row_of(limit).name);
   }
+  for (uint64_t id : signal_ids) writer.add(state::Signal{id});
 }
 
 void take_limit(const state::Record& record) {
@@ -192,14 +194,13 @@ void publish() {
 }
 
 void bequeath(state::Writer& writer) {
-  if (!server_has_ended()) return write_limits(writer);
+  if (!server_has_ended()) return write_orders(writer);
   publish();
   writer.add(describe_clock());
   writer.add(describe_entropy());
   if (const Stretch files = kept_files(); !is_empty(files))
     writer.add(state::KeptFiles{files.lower(), length(files)});
-  write_limits(writer);
-  for (uint64_t id : signal_ids) writer.add(state::Signal{id});
+  write_orders(writer);
   tcp::hand_over_unstored(tcp::only_stack(), writer);
   descriptor_store::for_each([&](const Stored& stored) {
     const state::Holder holder{state::Holder::kStore, stored.file.status_flags, stored.is_polled};
