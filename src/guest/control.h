@@ -331,6 +331,8 @@ struct Control {
   uint32_t can_unmap;            // from the guest, before it first parks
   std::atomic<uint32_t> unmaps;  // from the host
   wire::Digests digests;         // from the guest, before it parks
+  // From the guest, by CLOCK_MONOTONIC: when its server was last far behind with its requests.
+  std::atomic<int64_t> outrun_at_ns;
 };
 
 }  // namespace abreast::guest

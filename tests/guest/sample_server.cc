@@ -57,6 +57,9 @@ std::string answer(int fd, Peer& peer, const std::string& command) {
     return (words[2] & bit_SSE4_2) != 0 ? "yes\n" : "no\n";
   }
   // It faults as a trapped CPUID does, and could be taken for one.
+  if (command == "toil") {
+    for (int left = 2'000'000'000; left > 0; --left) asm volatile("" : "+r"(left));
+  }
   if (command == "fault") asm volatile("hlt; nop" : : : "rax", "rbx", "rcx", "rdx");
   if (command == "address") {
     std::vector<char> mapped(1 << 20);

@@ -92,6 +92,33 @@ TEST(Threads, ThatSpinHoldUpNeitherOthersNorACutAndKeepTheirRegistersInTheTwin) 
   EXPECT_GT(twins[0].guest.next_timer_ns(), twins[0].guest.now_ns());
 }
 
+TEST(Threads, OneThatFindsAnotherRequestLongAfterItsPreemptionIsOutrun) {  // bug 982
+  for (size_t cores : {1, 2}) {
+    GuestProcess::Options options = sample_options();
+    options.cores = cores;
+    Session server(options);
+    Client next(server.guest, 2);
+    next.connect();
+    server.client.send("toil\n");
+    server.guest.run();
+    ASSERT_EQ(server.guest.runaway_threads(), 1);
+    server.guest.skip(1s);
+    EXPECT_FALSE(server.guest.process().is_outrun());
+    next.send("count\n");
+    while (next.received.empty()) next.run();
+    EXPECT_TRUE(server.guest.process().is_outrun());
+  }
+}
+
+TEST(Threads, ButNoneIsBesideOneThatOnlyComputes) {
+  Threaded server;
+  server.ask("spin");
+  server.ask("count");
+  server.guest.skip(1s);
+  server.ask("count");
+  EXPECT_FALSE(server.guest.process().is_outrun());
+}
+
 TEST(Threads, AGuardedCutWaitsUntilTheHostAllowsForOneThatSpins) {
   Threaded server;
   server.ask("spin");

@@ -49,6 +49,13 @@ class Overload(FaultTest):
     def test_a_lone_primary_says_so_too(self):
         self.squeeze(self.start_lab(mode="solo", machine_pps=AMPLE_PPS), 2 * RATE)
 
+    def test_a_server_that_costly_requests_overload_says_so_while_that_lasts(self):
+        lab = self.start_lab(work=1000, storage=None)
+        with self.load_through_an_outage(lab, rate=2000, hw_share=0, trickle=0, duration=3, patience=60):
+            time.sleep(1.5)  # the batch in which it is first preempted is slow, and so has always had a note
+            lab.wait_for("the note", lambda status: "the load is too much for the guest" in status["note"], 3)
+        lab.wait_for("the note's end", lambda status: not status["note"])
+
     def test_a_primary_that_crawls_is_the_one_that_goes(self):
         lab = self.start_lab()
         with self.load(lab, rate=20_000, hw_share=0):

@@ -19,6 +19,7 @@
 #include "io/launch/polling_governor.h"
 #include "io/launch/program.h"
 #include "io/log/process_log.h"
+#include "protocol/flow/controller.h"
 #include "protocol/flow/tuning.h"
 
 namespace abreast::daemon {
@@ -310,6 +311,10 @@ Loop::Answer Loop::give_signal(const admin::SignalOrder& signal) {
 Loop::Answer Loop::describe(bool with_histograms) {
   replica::Status status = node_.status();
   if (guest_awaits_memory_) status.note = kGuestAwaitsMemory;
+  if (status.serving && status.note.empty() && environment_.guest().is_outrun()) {
+    status.note = fmt::format("Clients are being kept waiting: {}.",
+                              replica::describe(replica::Cause::kLoad));
+  }
   status.malformed_packets += intake_.tagged_frames();
   const dirty::Verdicts& verdicts = environment_.link().verdicts();
   checkpoint::ResyncProgress resync = environment_.link().resync_progress();

@@ -11,6 +11,7 @@
 #include "guest/signals/signals.h"
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/leases.h"
+#include "guest/threads/overload.h"
 
 namespace abreast::guest {
 namespace {
@@ -19,7 +20,10 @@ namespace {
 bool has_failed(File& file) { return (file.readiness() & EPOLLERR) != 0; }
 
 void note_transfer(const File& file, Errand errand) {
-  if (file.kind == File::Kind::kSocket) inner_waits::note_transfer(*running_thread, errand);
+  if (file.kind != File::Kind::kSocket) return;
+  inner_waits::note_transfer(*running_thread, errand);
+  if (errand == Errand::kBegun && overload::is_behind(*running_thread) && file.unread_bytes() > 0)
+    overload::tell_host();
 }
 
 File* find_file_to_read(int fd) {

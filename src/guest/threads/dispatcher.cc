@@ -4,6 +4,7 @@
 
 #include "guest/threads/lease.h"
 #include "guest/threads/leases.h"
+#include "guest/threads/overload.h"
 
 namespace abreast::guest {
 namespace {
@@ -196,6 +197,7 @@ void Dispatcher::move_all_to_background() {
   for (Turn& turn : turns_) {
     if (turn.thread != nullptr && !std::exchange(turn.background, true)) {
       turn.began_ns = real_time_ns();
+      overload::note_preemption(*turn.thread);
     }
   }
   background_ += std::exchange(foreground_, 0);

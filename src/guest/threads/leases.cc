@@ -7,6 +7,7 @@
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/interest.h"
 #include "guest/threads/lease.h"
+#include "guest/threads/overload.h"
 
 namespace abreast::guest::leases {
 namespace {
@@ -55,6 +56,7 @@ void settle_one(size_t core, size_t index, Lease::Use use) {
   const size_t read_bytes = use.read_bytes - before.read_bytes;
   if (read_bytes == 0 && written.empty()) return;
   if (read_bytes > 0) inner_waits::note_transfer(*account.thread, Errand::kBegun);
+  if (read_bytes > 0 && overload::is_behind(*account.thread)) overload::tell_host();
   if (!written.empty()) inner_waits::note_transfer(*account.thread, Errand::kDone);
   entry.file->settle_lease(read_bytes, written);
 }

@@ -65,10 +65,11 @@ struct Thread final : Timer, heap::Allocated {
   // The runtime works here, since the server may be on a coroutine's tiny stack. Like a kernel's
   // stack, it is empty whenever the server's own code runs.
   uintptr_t call_stack = 0;
-  uintptr_t local_storage = 0;   // the base of the FS segment
-  uint64_t effort_batch = 0;     // the batch to which `effort_left` belongs
-  uint64_t woken_in_batch = 0;   // or that of the thread which woke it. See turns.cc
-  uint64_t polled_in_batch = 0;  // see note_poll()
+  uintptr_t local_storage = 0;     // the base of the FS segment
+  uint64_t effort_batch = 0;       // the batch to which `effort_left` belongs
+  uint64_t woken_in_batch = 0;     // or that of the thread which woke it. See turns.cc
+  uint64_t polled_in_batch = 0;    // see note_poll()
+  int64_t busy_since_ns = kNever;  // see overload.h
   KeptByCall* kept = nullptr;
   int effort_left = 0;
   int glances_left = kGlancesBetweenPolls;

@@ -8,6 +8,7 @@
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/leases.h"
 #include "guest/threads/mutex_waits.h"
+#include "guest/threads/overload.h"
 #include "guest/threads/phase.h"
 #include "guest/threads/watchdog.h"
 
@@ -86,6 +87,7 @@ void ready_the_deferred() {
 }
 
 void add_busy(Thread& thread) {
+  overload::note_preemption(thread);
   busy->push_back(thread);
   ++busy_count;
 }
@@ -332,6 +334,7 @@ Woken suspend_until(int64_t deadline_ns, Awaited awaited) {
   if (thread.signals.need_attention && thread.signals.due() != 0) return Woken::kBySignal;
   if (deadline_ns != kNever) thread.set(deadline_ns);
   thread.waiting = true;
+  overload::note_rest(thread);
   const inner_waits::Wait wait(thread, awaited);
   thread.errand = Errand::kNone;
   thread.glances_left = kGlancesBetweenPolls;
@@ -386,6 +389,7 @@ void end_running_thread() {
 }
 
 void yield_turn() {
+  overload::note_rest(*running_thread);
   if (cores::are_several() && dispatcher->in_background())
     running_thread->woken_in_batch = batch_count;
   queue_for(*running_thread).push_back(*running_thread);
@@ -393,6 +397,7 @@ void yield_turn() {
 }
 
 void pause_glancing() {
+  overload::note_rest(*running_thread);
   running_thread->glances_left = kGlancesPerBatch;
   defer_running_thread();
 }

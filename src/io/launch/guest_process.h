@@ -236,6 +236,8 @@ class GuestProcess {
   // Once it has reported wire::ServerPhase::kEnded. The guest may have written anything there.
   guest::Bequest bequest() const { return control_->bequest; }
   bool took_store() const { return control_->took_store != 0; }
+  // Requests pile up in its sockets, which no batch's lag shows: see guest/threads/overload.h.
+  bool is_outrun() const { return Time(Duration(control_->outrun_at_ns)) > Clock::now() - 1s; }
   // See wire::Order::kSignal.
   bool has_had_signal(uint64_t id) const {
     return std::count(control_->signal_ids.begin(), control_->signal_ids.end(), id) != 0;
