@@ -63,13 +63,30 @@ Eleven of the twelve seeds then passed. With a flood that is uneven for 30% of i
 
 `APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo` in [scripted_test.cc](../tests/sim/scripted_test.cc) and `sim_catches_late_answer_excuses_pings` show it.
 
+## A gateway that limits pings may still forward
+
+A reviewer proposed to count packets that the gateway forwards back, the *hairpins* of [bug 117](bug-117-a-gateway-that-stops-echoing-costs-a-failover.md). The plan had been to add no probe, since a warm spare makes a wrong verdict harmless. But on the real programs this way was no rarity.
+The gateway answered 25 pings a second, the backup's link was cut, and its card lost 30% of its IP. How often the sound primary stayed, on three crowded cores:
+
+| the primary's quick pings | the gateway forwards back | it doesn't |
+|---|---|---|
+| as they were | 0 of 6 | 0 of 6 |
+| are all hairpins | 6 of 6 | 0 of 6 |
+| have three hairpins each, once one is missed | 4 of 6 | 0 of 6 |
+| **have six** | 16 of 16 | not run |
+
+The second row would blind a primary whose gateway answers every ping and forwards nothing. To add hairpins from the start could use up a limit that the pings alone keep to. So they begin only once a card is known to lose IP, and a ping has been missed.
+They only ever clear the primary, and only if at least 16 were sent and all came back. With three hairpins, a primary that was itself the lossy one still yielded in 10 of 10 tries.
+
+**Cost.** Up to about 80 small frames in such a silence. The simulator's gateway limits no pings, so only `LossyBackupIsDroppedIfAGatewayThatLimitsPingsForwardsBack` and the test before it show this, in [triage_test.cc](../src/protocol/replica/triage_test.cc).
+
 ## Two ways that no verdict can close
 
-A gateway may drop any pings that it likes, and that is no failure. Let the pair have no spare, and let no client send until the link has been silent for as long as is borne.
+A gateway may drop any pings that it likes, and forward nothing back, and that is no failure. Let the pair have no spare, and let no client send until the link has been silent for as long as is borne.
 
 - In X the primary's card loses some IP: certain packets between the replicas, and certain pings of the gateway.
 - In Y the backup's card loses the same packets between the replicas, and the gateway drops the same pings.
 
 Both replicas and etcd see the same in X and Y, so the same machine stays, and in one of the runs that is the faulty one.
 The tests have nearly that pair: `OrLosesOnlySomeSoThatItsFirstQuickPingPasses` is X, and passes, while `LossyBackupIsDroppedThoughTheGatewayLimitsPings` is Y. Where nothing is bounced, `AlsoIfThePrimaryHappensToLoseItsLastPings` is Y, and passes, while `EvenIfNoneOfItsPingsIsBounced` is X.
-So a rule can only choose the likelier run. The argument doesn't cover clients' own packets, whose losses could tell in time: see [bug 66](bug-66-a-lossy-backup-went-on-sending.md). No reviewer has tried to refute it.
+So a rule can only choose the likelier run. The argument doesn't cover clients' own packets, whose losses could tell in time: see [bug 66](bug-66-a-lossy-backup-went-on-sending.md). A reviewer refuted it for a gateway that does forward, which gave the fix above.

@@ -133,7 +133,7 @@ void ScriptedEnvironment::play_gateway(const wire::Frame& sent) {
   Buffer packet(sent.payload.begin(), sent.payload.end());
   wire::IpHeader header = wire::parse_ip_header(packet).value();
   if (header.destination == kServiceAddress) {
-    if (!gateway_forwards) return;
+    if (!gateway_forwards || random_() % 100 < neighbours_ip_lost_percent) return;
   } else {
     if (pings_lost_percent == 100 || random_() % 100 < pings_lost_percent) return;
     std::swap(header.source, header.destination);

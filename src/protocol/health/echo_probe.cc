@@ -19,6 +19,10 @@ constexpr Duration kCopiesLostAfter = 1500ms;
 constexpr int kAnswersThatCount = 8;
 constexpr int kLostPingsThatCount = 3;
 constexpr Duration kLostPingsCountFor = 1s;  // without another
+// A gateway that limits its answers may still forward freely. A card that loses a fifth each way
+// passes the least of these about once in a thousand times, and the usual 50 next to never.
+constexpr int kHairpinsPerPing = 6;
+constexpr int kHairpinsThatCount = 16;
 
 constexpr uint16_t kPrimarysId = 0xab01;
 constexpr uint16_t kBackupsId = 0xab02;
@@ -31,7 +35,8 @@ bool is_recent(Time answered_at, Time now) {
 
 }  // namespace
 
-void EchoProbe::advance(bool is_primary, Duration longest_interval) {
+void EchoProbe::advance(bool is_primary, Duration longest_interval, bool a_card_loses) {
+  if (!a_card_loses) hairpins_sent_ = hairpins_back_ = 0;
   const ArpProbe* gateway = gateway_.gateway();
   if (gateway == nullptr || !partner_) return;
   const Time now = clocks_.awake;
@@ -53,6 +58,8 @@ void EchoProbe::advance(bool is_primary, Duration longest_interval) {
   if (is_another || now > pinged_at_ + 2 * kPingEvery || !gateway_.answers()) {
     pinging_since_ = now;
   }
+  // Only then, since hairpins might use up a limit that the pings alone would have kept to.
+  const bool adds_hairpins = a_card_loses && !pings_all_pass();
   pinged_at_ = now;
   ++pings_;
   const uint16_t id = is_primary ? kPrimarysId : kBackupsId;
@@ -60,8 +67,23 @@ void EchoProbe::advance(bool is_primary, Duration longest_interval) {
   if (settings_.replicas_are_neighbours) ping(partner_->mac, target_, id);
   const bool hears_nothing =
       now > answered_at_ + 2 * kPingEvery && now > heard_at_ + kPingEvery / 2;
-  if (is_primary && gateway_echoes_ && hears_nothing)
-    ping(gateway->mac(), settings_.service_address, kHairpinId);
+  if (is_primary && gateway_echoes_ && hears_nothing) send_hairpin(gateway->mac());
+  for (int count = 0; adds_hairpins && count < kHairpinsPerPing; ++count)
+    send_hairpin(gateway->mac());
+}
+
+// It is for the service's own address, so a router forwards it back.
+void EchoProbe::send_hairpin(const wire::MacAddress& gateway) {
+  ++hairpins_sent_;
+  ping(gateway, settings_.service_address, kHairpinId);
+}
+
+bool EchoProbe::hairpins_all_pass() const {
+  return hairpins_back_ >= kHairpinsThatCount && hairpins_back_ == hairpins_sent_;
+}
+
+bool EchoProbe::pings_all_pass() const {
+  return !primary_has_lost_a_ping() && answered_sequence_ == static_cast<uint16_t>(pings_);
 }
 
 void EchoProbe::ping(const wire::MacAddress& to, wire::Ipv4Address address, uint16_t id) {
@@ -74,8 +96,10 @@ void EchoProbe::ping(const wire::MacAddress& to, wire::Ipv4Address address, uint
 
 bool EchoProbe::on_echo(const wire::Echo& echo, bool was_flooded) {
   const uint32_t id = echo.token >> 16;
-  // All that it had to show, on_packet() has noted.
-  if (id == kHairpinId) return echo.source == settings_.service_address;
+  if (id == kHairpinId && echo.source == settings_.service_address) {
+    ++hairpins_back_;
+    return true;
+  }
   if (id != kPrimarysId && id != kBackupsId) return false;
   if (!echo.is_reply && echo.source == settings_.service_address) {
     copy_heard_at_ = clocks_.awake;
@@ -154,12 +178,12 @@ bool EchoProbe::primary_is_missed() const {
 }
 
 bool EchoProbe::primary_loses_pings() const {
-  return gateway_echoes_ && lost_pings_ == kLostPingsThatCount &&
+  return gateway_echoes_ && lost_pings_ == kLostPingsThatCount && !hairpins_all_pass() &&
          clocks_.awake < lost_at_ + kLostPingsCountFor && !gateway_.is_behind_a_queue();
 }
 
 std::optional<Time> EchoProbe::primary_unanswered_since() const {
-  const bool awaits = is_recent(answered_at_, clocks_.awake) &&
+  const bool awaits = is_recent(answered_at_, clocks_.awake) && !hairpins_all_pass() &&
                       static_cast<uint16_t>(pings_ - answered_sequence_) >= kLostPingsThatCount;
   return awaits ? std::optional(answered_at_) : std::nullopt;
 }
@@ -169,8 +193,7 @@ bool EchoProbe::primary_has_lost_a_ping() const {
 }
 
 bool EchoProbe::primary_passes_all() const {
-  return is_recent(answered_at_, clocks_.awake) && !primary_has_lost_a_ping() &&
-         answered_sequence_ == static_cast<uint16_t>(pings_);
+  return is_recent(answered_at_, clocks_.awake) && (pings_all_pass() || hairpins_all_pass());
 }
 
 bool EchoProbe::primary_passes_only_some() const {

@@ -29,8 +29,10 @@ class EchoProbe {
             const GatewayProbe& gateway)
       : port_(port), settings_(settings), clocks_(clocks), gateway_(gateway) {}
 
-  // A replica of a pair calls it in each round in which it has a lease.
-  void advance(bool is_primary, Duration longest_interval = Duration::max());
+  // A replica of a pair calls it in each round in which it has a lease. The last is the primary's
+  // finding, in this silence of its partner's: see CrossCheck.
+  void advance(bool is_primary, Duration longest_interval = Duration::max(),
+               bool a_card_loses = false);
   // For each IPv4 packet that arrives.
   void on_packet() { heard_at_ = clocks_.awake; }
   // True if it was one of this class's own.
@@ -54,7 +56,8 @@ class EchoProbe {
   bool primary_loses_pings() const;
   std::optional<Time> primary_unanswered_since() const;
   bool primary_has_lost_a_ping() const;
-  // The gateway has answered each of them lately, or only some. Neither holds if it answers none.
+  // The gateway has lately answered each of them, or forwarded each of many hairpins back. Or only
+  // some. Neither holds if it answers none.
   bool primary_passes_all() const;
   bool primary_passes_only_some() const;
   bool primary_was_answered_after(Time time) const { return answered_at_ > time; }
@@ -70,6 +73,9 @@ class EchoProbe {
  private:
   void ping(const wire::MacAddress& to, wire::Ipv4Address address, uint16_t id);
   void count_lost_before(uint16_t sequence, bool was_flooded);
+  void send_hairpin(const wire::MacAddress& gateway);
+  bool pings_all_pass() const;
+  bool hairpins_all_pass() const;
   bool hears_copies() const;
 
   FramePort& port_;
@@ -87,6 +93,8 @@ class EchoProbe {
   int lost_pings_ = 0;              // of the primary's, lately
   bool answer_was_flooded_ = false;
   uint32_t backups_pings_at_miss_ = 0;
+  int hairpins_sent_ = 0;  // these two since a card has been known to lose IP
+  int hairpins_back_ = 0;
   Buffer frame_;
   // All by the awake clock.
   Time pinged_at_ = Time::min();

@@ -42,7 +42,8 @@ Time Primary::probe_paths() {
       clocks.now + replica_.settings.peer_timeout / tuning::kPingsLeaveInOneIn;
   if (session_.record().backup && lease_until() > pings_leave_by) {
     replica_.health.echo_probe.advance(
-        true, triage_.ping_interval(replica_.health.echo_probe.primary_has_lost_a_ping()));
+        true, triage_.ping_interval(replica_.health.echo_probe.primary_has_lost_a_ping()),
+        replica_.health.cross_check.has_lost_some(triage_.in_touch_at()));
     if (peer_ && peer_->is_overdue())
       replica_.health.cross_check.ping_partner(triage_.in_touch_at());
   }

@@ -458,6 +458,25 @@ TEST_F(OnOneEthernet, EvenIfNoneOfItsPingsIsBounced) {
   support::known_bug(9, [&] { EXPECT_EQ(winner_within(75ms + kGrace), "B"); });
 }
 
+TEST_F(OnOneEthernet, OrIfTheGatewayForwardsBackWhatItsCardPasses) {
+  a().arbiter_cut = false;
+  a().gateway_forwards = true;
+  a().neighbours_ip_lost_percent = 30;
+  cut_link();
+  pair.run(60ms);
+  a().pings_lost_percent = 100;
+  EXPECT_EQ(winner_within(80ms + kGrace), "B");
+}
+
+TEST_F(OnOneEthernet, LossyBackupIsDroppedIfAGatewayThatLimitsPingsForwardsBack) {
+  a().gateway_forwards = true;
+  b().neighbours_ip_lost_percent = 20;
+  cut_link();
+  pair.run(60ms);
+  a().pings_lost_percent = 100;
+  expect_primary_to_stay();
+}
+
 TEST_F(OnOneEthernet, LossyBackupIsDroppedThoughTheGatewayLimitsPings) {
   b().neighbours_ip_lost_percent = 20;
   cut_link();
