@@ -15,4 +15,7 @@ So a large write strikes only a disk that takes under 27 MiB a second for its fi
 
 **What no rule closes.** A sync that takes a second and one that never ends are the same for that second. Rule 8 has the second struck, and so the first is too.
 
+A second reader tried to refute that. Progress within a sync could be seen, by writing around the page cache, or by `sync_file_range`. But that is the same as smaller parts, and a crowded disk can be late with the smallest.
+So the argument stands for a disk that completes nothing for 0.85 s. The 16 MiB are a choice. A strike takes no copy from memory, and the struck disk counts again once it has caught up.
+
 **Test.** One assertion of `OneLargeWrite` in [test_heavy_writing.py](../tests/system/test_heavy_writing.py) is expected to fail.

@@ -16,6 +16,8 @@ That run had storage. Without it the state was lost, with 16 of 40 seeds.
 
 **Cost.** With two machines, `pause` and no disk that counts, a backup's guest that hangs for good now pauses the service until an operator acts, as a dead machine does. The standby's status says what to do. A third machine ends that by itself.
 
+**What went wrong.** The first note called a guest stuck that had parked since, and spoke of a restart. One fresh seed showed that, and `standby_parked_late` is its script.
+
 **The oracle changed.** It had let any standby discard a guest that had hung. It now demands that the record lists its disk. And it no longer calls such a guest the only state, if that disk is intact, which is all that the first script had shown.
 
 **Tests.** `NorDoesAStandbyGiveUpAStuckGuestThatHasTheLastState` in [scripted_test.cc](../tests/sim/scripted_test.cc), with and without storage, and `sim_catches_stuck_guest_given_up`.

@@ -121,6 +121,8 @@ TEST(Scripted, NorDoesAStandbyGiveUpAStuckGuestThatHasTheLastState) {
   expect_to_pass("stuck_standby_beside_dead_primary");
 }
 
+TEST(Scripted, AndOneWhoseGuestHasParkedAsksForNoRestart) { expect_to_pass("standby_parked_late"); }
+
 TEST(Scripted, AStandbyThatIsAskedToStopStaysUntilAColdSpareHasJoined) {
   expect_to_pass("stop_beside_cold_spare");
 }

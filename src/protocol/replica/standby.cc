@@ -214,7 +214,7 @@ void Standby::bring_guest_to_rest() {
 }
 
 bool Standby::guest_is_stuck() const {
-  return parking_since_ && !guest_is_at_rest() &&
+  return parking_since_ && !guest_.parked() &&
          replica_.clocks.awake > *parking_since_ + kGuestParksWithin;
 }
 
@@ -272,10 +272,10 @@ void Standby::describe(Status& status) const {
   status.role = "standby";
   status.note = fmt::format("Keeping its state until {} has a backup or serves alone.",
                             session_.record().primary.name);
-  if (guest_is_stuck()) {
+  if (guest_is_stuck() && !disk_counts()) {
     status.note +=
-        " Its guest is stuck, so it can't join. Let that run again, or start a third machine. To "
-        "restart this replica gives its state up.";
+        " Its guest is stuck, so it can't join. Let that run again, start a third machine, or see "
+        "the runbook.";
   }
 }
 
