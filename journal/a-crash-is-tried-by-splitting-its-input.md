@@ -38,3 +38,6 @@ The exemption for that RST at first covered every RST in such runs. Now it cover
 | with `guest.restart`, if they don't set it | 11 | 11 |
 
 Both other runs were of bug 612's case with Redis, and gave no verdict. Before it had sent the crashing request, its script wrote to a socket that was not ready, and ended with `EAGAIN`. Probably that socket was still connecting, since the script waits only for the status's count of connections.
+
+**Fresh seeds** with crashing requests, half of them with kills from outside. At `4a79938` two of about 25,000 failed, both by [bug 941](bug-941-a-silent-culprit-never-heard-of-its-reset.md). With its fix, all of 10,000 passed. None reset an innocent connection or discarded a state. That is short of the 100,000 that were meant to run.
+Four scripts of earlier failures pass at `4a79938` with their own seeds, so those were not traced.
