@@ -379,12 +379,28 @@ bool ArbiterSession::on_testimony(const Testimony& testimony) {
   if (testimony.has_lost_record && theirs.primary == testimony.witness &&
       theirs.restoration >= record_.restoration)
     give_up_on_record();
+  if (has_missed_place_as_standby(testimony)) {
+    const Trust trust = trust_;
+    adopt(theirs, version_);
+    trust_ = trust;
+  }
   if ((theirs == record_ || theirs == next_) &&
       testimony.awaited_restoration == record_.restoration + 1) {
     partner_awaits_ = true;
     partner_testified_at_ = clocks_.now;
   }
   return true;
+}
+
+// The partner has put this replica out, and both have seen the arbiter lose that record. The
+// partner can restore it only on the promise of a replica that holds it too. A write of this
+// replica's own, or an operator's revival, must first run its course.
+bool ArbiterSession::has_missed_place_as_standby(const Testimony& partners) const {
+  const Record& theirs = partners.record.value();
+  return trust_ != Trust::kSound && !forked_ && partners.has_lost_record &&
+         theirs.lineage == record_.lineage && theirs.is_later_than(record_) &&
+         theirs.primary == partners.witness && theirs.stands_by(self_) &&
+         unanswered_writes() == 0 && !is_inquired_of();
 }
 
 // One answer is enough. The swap would only queue behind any further write.

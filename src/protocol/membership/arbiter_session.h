@@ -169,6 +169,7 @@ class ArbiterSession {
   bool is_rival(const Record& other) const;
   void yield_to(const Record& rival);
   void on_living_replica(const Member& witness, const Record& theirs);
+  bool has_missed_place_as_standby(const Testimony& partners) const;
   bool can_follow(const Record& found) const;
   size_t unanswered_writes() const;
   SavedNotice saved_notice() const;

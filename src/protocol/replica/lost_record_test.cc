@@ -712,6 +712,62 @@ TEST_F(PausingPairTest, RepairsARollbackByItself) {
   EXPECT_EQ(ask("?"), "A");
 }
 
+class MissedStandbyTest : public LostRecordTest {
+ protected:
+  MissedStandbyTest() : LostRecordTest({.pause_when_alone = true}) {}
+
+  // The loser wakes only once the arbiter has lost the record that makes it the standby.
+  void put_out_unawares(ScriptedEnvironment& loser, bool wipes) {
+    const ScriptedArbiter snapshot = leave_behind(loser);
+    ASSERT_TRUE(pair.arbiter.record().standby);
+    pair.arbiter = wipes ? ScriptedArbiter{} : snapshot;
+    pair.run(2s);
+    loser.frozen = false;
+    pair.run(2s);
+  }
+
+  void expect_only_winner_restores(ScriptedEnvironment& winner, ScriptedEnvironment& loser) {
+    EXPECT_FALSE(is_restored_from(loser));
+    ASSERT_TRUE(is_restored_from(winner));
+    ASSERT_TRUE(pair.run_until_protected());
+    EXPECT_EQ(winner.status().role, "primary");
+    EXPECT_EQ(ask("again"), "again");
+  }
+};
+
+TEST_F(MissedStandbyTest, BackupThatTookOverRestoresAWipedRecord) {
+  put_out_unawares(a(), /*wipes=*/true);
+  expect_only_winner_restores(b(), a());
+}
+
+TEST_F(MissedStandbyTest, BackupThatTookOverRestoresARecordThatWasRolledBack) {
+  put_out_unawares(a(), /*wipes=*/false);
+  expect_only_winner_restores(b(), a());
+}
+
+TEST_F(MissedStandbyTest, PrimaryThatDroppedItsBackupRestoresAWipedRecord) {
+  put_out_unawares(b(), /*wipes=*/true);
+  expect_only_winner_restores(a(), b());
+}
+
+TEST_F(MissedStandbyTest, PrimaryThatDroppedItsBackupRestoresARecordThatWasRolledBack) {
+  put_out_unawares(b(), /*wipes=*/false);
+  expect_only_winner_restores(a(), b());
+}
+
+TEST_F(MissedStandbyTest, LoserKeepsItsPromiseThoughTheArbiterShowsThatRecordAgain) {
+  leave_behind(a());
+  const ScriptedArbiter with_standby = std::exchange(pair.arbiter, {});
+  pair.run(2s);
+  a().frozen = false;
+  pair.run(2s);
+  ASSERT_EQ(a().status().role, "standby");
+  b().frozen = true;
+  pair.arbiter = with_standby;
+  pair.run(5s);
+  EXPECT_EQ(pair.arbiter.record(), with_standby.record());
+}
+
 TEST(LostRecord, PairRepairsARollbackToTheHistoryThatItReplaced) {
   support::ScriptedPair pair;
   ASSERT_TRUE(pair.run_until_protected());

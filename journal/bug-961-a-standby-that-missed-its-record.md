@@ -1,0 +1,14 @@
+# Bug 961: a lost record could not be restored, though both replicas lived
+
+Found by: outside testing.
+
+**How it showed.** With `when_alone = "pause"`, one replica stood still, and the other wrote a record with it as the standby. etcd was wiped or put back before the first woke. Both were then silent, and `abreast restore-record` refused on both, in 6 of 6 runs. Only `--revive` was left, which resets every connection.
+
+**Cause.** A primary restores a record that has a standby only on that one's promise to write nothing, and takes a promise only from a replica with the same record. The loser had the earlier one, and believed its partner's only if etcd showed that too ([bug 250](bug-250-a-standby-that-distrusts-etcd-never-rejoins.md)).
+
+**Not chosen.** The winner could take a promise that comes with an earlier record. But the loser would go on calling itself the primary. And with the earlier record it may still come to trust etcd again, by the rule of bug 250 and a testimony that was delayed, which would take its promise back.
+
+**Fix.** A replica that has seen the loss takes up its partner's later record, if that names it as the standby and the partner has seen the loss too. It goes on distrusting etcd. It is then just where a standby is that read the record in time: it keeps its state, writes nothing, and gives its promise. One that has seen another history does not do this.
+As with any standby, the record is then put back by `abreast restore-record` on the primary. Only a primary that has a backup repairs a rollback by itself.
+
+**Test.** `MissedStandbyTest` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
