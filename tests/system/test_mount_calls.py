@@ -2,7 +2,9 @@
 
 import os
 import re
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 from lab.layout import ROOT
@@ -47,6 +49,24 @@ def submit(file, pieces, flags=0):
     call(209, context, 1, ctypes.byref(ctypes.c_char_p(order)))
     call(208, context, 1, 1, event, None)
     return event[2]
+"""
+# Has a worker of io_uring's write b"XX" at offset 0. It is born while its parent appends to another file.
+RING = """
+import ctypes, struct, time
+call, setup = ctypes.CDLL(None).syscall, ctypes.create_string_buffer(120)
+ring = call(425, 8, setup)
+_, tail, _, _, _, _, array = struct.unpack_from("7I", setup, 40)
+done_at = struct.unpack_from("2I", setup, 80)[1]
+queues, orders = mmap.mmap(ring, 4096), mmap.mmap(ring, 512, offset=0x10000000)
+pause, data = (ctypes.c_long * 2)(0, 200_000_000), ctypes.create_string_buffer(b"XX")
+struct.pack_into("BB2xiqQI", orders, 0, 11, 8, -1, 0, ctypes.addressof(pause), 1)
+struct.pack_into("BB2xiqQI", orders, 64, 23, 16, file, 0, ctypes.addressof(data), 2)
+struct.pack_into("2I", queues, array, 0, 1)
+struct.pack_into("I", queues, tail, 2)
+log = os.open("log", os.O_RDWR | os.O_CREAT)
+assert call(426, ring, 2, 0, 0, 0, 0) == 2
+while struct.unpack_from("I", queues, done_at)[0] < 2:
+    os.pwritev(log, [b"XX"], -1, os.RWF_APPEND)
 """
 READS = ["os.pread(file, 4096, 0)", "scattered()", "mapped()"]
 CACHED_READS = [
@@ -237,3 +257,44 @@ class AsOnADisk(VolumeTest):
         _, other, log = self.mount_as_the_unit_does(without="CAP_SYS_PTRACE")
         self.assertEqual(other(READS[0]), b"0")
         self.lab.wait_for("the warning", lambda _: "CAP_SYS_PTRACE" in log.read_text())
+
+    def test_a_limit_on_a_files_size_cuts_many_pieces_short_and_drops_no_later_write(self):  # bug 992
+        writer, _, local = self.start_programs()
+        for program in writer, local:
+            run(program, "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (500, -1))")
+            self.assertEqual(program("os.writev(file, [b'0123456789'] * 100), os.fstat(file).st_size"), (500, 500))
+            run(program, "resource.setrlimit(resource.RLIMIT_FSIZE, (-1, -1))")
+            self.assertEqual(program("os.write(file, b'new'), os.pread(file, 9, 500)"), (3, b"new"))
+
+    def test_a_worker_of_io_uring_is_not_taken_for_its_parent(self):  # bug 994
+        writer, *_ = self.start_programs("4111")
+        run(writer, RING)
+        self.assertEqual(writer(READS[0]), b"XX11")
+
+    def test_in_an_outage_many_cached_reads_fail_together(self):  # bug 991
+        _, reader, _ = self.start_programs()
+        run(reader, "from concurrent.futures import ThreadPoolExecutor; sink = os.pipe()[1]")
+        self.lab.fault("cut all")
+        began = time.monotonic()
+        found = reader("set(ThreadPoolExecutor(200).map(answer, ['os.sendfile(sink, file, 0, 1)'] * 200))")
+        self.assertEqual(found, {"EIO"})
+        self.assertLess(time.monotonic() - began, 15)
+
+    def test_a_read_breaks_no_lease_of_the_readers_own(self):
+        _, reader, _ = self.start_programs()
+        run(reader, "import fcntl, signal; fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK); signals = []")
+        run(reader, "signal.signal(signal.SIGIO, lambda *_: signals.append(1))")
+        run(reader, "threading.Timer(0.3, fcntl.fcntl, (file, fcntl.F_SETLEASE, fcntl.F_UNLCK)).start()")
+        self.assertEqual(reader(READS[0]), b"0")
+        found = reader("signals")
+        with self.known_bug(993):
+            self.assertEqual(found, [])
+
+    def test_sendfile_fails_once_the_mount_has_ended(self):
+        _, reader, _ = self.start_programs()
+        self.assertEqual(reader(CACHED_READS[0]), b"0")
+        os.kill(self.mount_process("b"), signal.SIGKILL)
+        self.lab.wait_for("the mount to end", lambda _: reader("os.fstat(file).st_size") == "ENOTCONN")
+        found = reader(CACHED_READS[0])
+        with self.known_bug(990):
+            self.assertEqual(found, "ENOTCONN")

@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <climits>
+#include <fstream>
 #include <sstream>
 #include <thread>
 
@@ -47,7 +48,11 @@ std::optional<Caller> Caller::look_at(pid_t thread) {
   std::istringstream words(text.data());
   words >> caller.number_ >> std::hex;
   for (uint64_t& argument : caller.arguments_) words >> argument;
-  return caller;
+  uint64_t stack = 0;
+  uint64_t instruction = 0;
+  words >> stack >> instruction;
+  // A worker of io_uring's has neither, and shows the call that its parent was in at its birth.
+  return instruction == 0 ? Caller(thread) : caller;
 }
 
 Caller Caller::await(pid_t thread) {
@@ -67,10 +72,12 @@ bool Caller::appends(int open_flags) const {
   return (flags & RWF_APPEND) != 0 || ((open_flags & O_APPEND) != 0 && (flags & kNoAppend) == 0);
 }
 
-bool Caller::has_many_pieces() const {
+bool Caller::is_writev() const {
   return (number_ == SYS_writev || number_ == SYS_pwritev || number_ == SYS_pwritev2) &&
-         arguments_[2] > kPiecesThatAlwaysFit && arguments_[2] <= IOV_MAX;
+         arguments_[2] <= IOV_MAX;
 }
+
+bool Caller::has_many_pieces() const { return is_writev() && arguments_[2] > kPiecesThatAlwaysFit; }
 
 bool Caller::fetch(const iovec& own, std::span<const iovec> theirs) const {
   return std::cmp_equal(process_vm_readv(thread_, &own, 1, theirs.data(), theirs.size(), 0),
@@ -84,7 +91,18 @@ std::optional<struct flock> Caller::lock_from_end() const {
   return lock.l_whence == SEEK_END ? std::optional(lock) : std::nullopt;
 }
 
-Buffer Caller::gather() const {
+uint64_t Caller::most_file_bytes() const {
+  constexpr std::string_view kRow = "Max file size";
+  std::ifstream limits(fmt::format("/proc/{}/limits", thread_));
+  for (std::string line; std::getline(limits, line);) {
+    uint64_t most = 0;
+    if (line.starts_with(kRow) && std::istringstream(line.substr(kRow.size())) >> most) return most;
+  }
+  return UINT64_MAX;
+}
+
+Buffer Caller::gather(uint64_t offset) const {
+  if (!is_writev()) return {};
   std::vector<iovec> pieces(arguments_[2]);
   const iovec list{reinterpret_cast<void*>(arguments_[1]), pieces.size() * sizeof(iovec)};
   if (!fetch({pieces.data(), list.iov_len}, {&list, 1})) return {};
@@ -94,7 +112,9 @@ Buffer Caller::gather() const {
     total += piece.iov_len;
   }
   Buffer bytes(total);
-  return fetch({bytes.data(), total}, pieces) ? bytes : Buffer();
+  if (!fetch({bytes.data(), total}, pieces)) return {};
+  bytes.resize(std::min(total, std::max(most_file_bytes(), offset) - offset));
+  return bytes;
 }
 
 }  // namespace abreast::daemon

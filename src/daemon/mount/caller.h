@@ -29,13 +29,16 @@ class Caller {
   bool has_many_pieces() const;
 
   // These two read its memory, and so may wait for a volume: see let_thread_use_volumes().
-  // All bytes of such a write, or none if they are too many or can't be read.
-  Buffer gather() const;
+  // All bytes of its writev() that RLIMIT_FSIZE allows at `offset`. None if they are too many or
+  // can't be read.
+  Buffer gather(uint64_t offset) const;
   // What it has given to fcntl(), if that counts from the end of the file.
   std::optional<struct flock> lock_from_end() const;
 
  private:
   explicit Caller(pid_t thread) : thread_(thread) {}
+  bool is_writev() const;
+  uint64_t most_file_bytes() const;
   bool fetch(const iovec& own, std::span<const iovec> theirs) const;
 
   pid_t thread_;

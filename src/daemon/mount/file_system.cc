@@ -30,6 +30,8 @@ struct FileSystem::State {
   };
 
   struct Write {
+    bool appends_by_default() const { return (open_flags & O_APPEND) != 0; }
+
     fuse_req_t request;
     uint64_t handle;
     int64_t offset;
@@ -44,7 +46,7 @@ struct FileSystem::State {
   // The part of a thread's call that has been written, though its requests are still to come.
   struct Advance {
     int64_t offset = 0;  // as Linux counts
-    size_t bytes = 0;
+    Buffer bytes;
   };
 
   mount::Client& client;
@@ -191,10 +193,12 @@ void give_status_to_hook(Request request, Inode node) {
     fuse_reply_attr(request, &entry.attr, 0);
   };
   if (node == FUSE_ROOT_ID) return reply({.mode = S_IFDIR | S_IRWXU, .links = 1});
+  static constexpr wire::FileStatus kEndless{.size = INT64_MAX / 2, .mode = S_IFREG, .links = 1};
+  // No file is open any more, and other reads are waiting for the hook's threads.
+  if (!state_of(request).client.trouble().empty()) return reply(kEndless);
   const FileCall call = addressed(request, {.kind = Kind::kStatus, .node = node});
   state_of(request).client.call(call, {}, [=](long, Bytes bytes) {
-    const wire::FileStatus endless{.size = INT64_MAX / 2, .mode = S_IFREG, .links = 1};
-    reply(Reader(bytes).take<wire::FileStatus>().value_or(endless));
+    reply(Reader(bytes).take<wire::FileStatus>().value_or(kEndless));
   });
 }
 
@@ -287,14 +291,17 @@ FileCall call_for(const State::Write& write, bool appends) {
           .flags = appends ? uint32_t{O_APPEND} : 0};
 }
 
-State::Intent find_intent(int open_flags, Buffer bytes, const Caller& caller) {
+bool starts_with(Bytes all, Bytes first) {
+  return all.size() >= first.size() && std::ranges::equal(first, all.first(first.size()));
+}
+
+// Other bytes than the caller's are from io_uring, which may write on a thread's way out of a call.
+State::Intent find_intent(const State::Write& write, Buffer bytes, const Caller& caller) {
   const size_t count = bytes.size();
-  if (caller.has_many_pieces()) {
-    Buffer all = caller.gather();
-    if (all.size() > count && std::ranges::equal(bytes, Bytes(all).first(count)))
-      bytes = std::move(all);
-  }
-  return {caller.appends(open_flags), std::move(bytes), count};
+  Buffer all = caller.gather(write.offset);
+  if (all.empty()) return {caller.appends(write.open_flags), std::move(bytes), count};
+  if (!starts_with(all, bytes)) return {write.appends_by_default(), std::move(bytes), count};
+  return {caller.appends(write.open_flags), std::move(all), count};
 }
 
 void write_as_meant(const State::Write& write, const State::Intent& intent) {
@@ -303,35 +310,39 @@ void write_as_meant(const State::Write& write, const State::Intent& intent) {
   if (intent.bytes.size() == asked) return write_rest(write.request, call, intent.bytes, 0);
   ask(write.request, call, intent.bytes, [=](size_t count, Bytes) {
     if (count > asked) {
+      const Bytes rest = Bytes(intent.bytes).first(count).subspan(asked);
       state_of(write.request).advances[{write.handle, fuse_req_ctx(write.request)->pid}] = {
-          write.offset + static_cast<int64_t>(asked), count - asked};
+          write.offset + static_cast<int64_t>(asked), Buffer(rest.begin(), rest.end())};
     }
     fuse_reply_write(write.request, std::min(count, asked));
   });
 }
 
 // Says whether it has replied.
-bool reply_if_written(const State::Write& write, size_t bytes) {
+bool reply_if_written(const State::Write& write, Bytes bytes) {
   auto& advances = state_of(write.request).advances;
   auto found = advances.extract({write.handle, fuse_req_ctx(write.request)->pid});
   if (!found || found.mapped().offset != write.offset) return false;
   State::Advance& rest = found.mapped();
-  const size_t count = std::min(bytes, rest.bytes);
-  rest = {rest.offset + static_cast<int64_t>(count), rest.bytes - count};
-  if (rest.bytes > 0) advances.insert(std::move(found));
-  fuse_reply_write(write.request, count);
+  bytes = bytes.first(std::min(bytes.size(), rest.bytes.size()));
+  if (!starts_with(rest.bytes, bytes)) return false;
+  rest.offset += std::ssize(bytes);
+  rest.bytes.erase(rest.bytes.begin(), rest.bytes.begin() + std::ssize(bytes));
+  if (!rest.bytes.empty()) advances.insert(std::move(found));
+  fuse_reply_write(write.request, bytes.size());
   return true;
 }
 
 void write_file(Request request, Inode, const char* data, size_t count, off_t offset,
                 fuse_file_info* file) {
   const State::Write write{request, file->fh, offset, file->flags};
-  if (reply_if_written(write, count)) return;
   const Bytes bytes = bytes_of_text({data, count});
-  const pid_t thread = fuse_req_ctx(request)->pid;
-  if (const auto caller = Caller::look_at(thread); caller && !caller->has_many_pieces())
-    return write_rest(request, call_for(write, caller->appends(file->flags)), bytes, 0);
-  ask_caller(request, std::bind_front(find_intent, file->flags, Buffer(bytes.begin(), bytes.end())),
+  if (reply_if_written(write, bytes)) return;
+  const bool appends = write.appends_by_default();
+  const std::optional<Caller> caller = Caller::look_at(fuse_req_ctx(request)->pid);
+  if (caller && !caller->has_many_pieces() && caller->appends(file->flags) == appends)
+    return write_rest(request, call_for(write, appends), bytes, 0);
+  ask_caller(request, std::bind_front(find_intent, write, Buffer(bytes.begin(), bytes.end())),
              std::bind_front(write_as_meant, write));
 }
 
