@@ -12,4 +12,7 @@ A restart whose new guest doesn't load brings the old state back from the disk, 
 
 Having the primary load the program beforehand would spare clients those seconds. But any machine may be the one to restart, so the way back is needed anyway.
 
-**Test.** `test_a_program_that_cannot_be_loaded_costs_neither_the_state_nor_a_machine`, in [test_restart.py](../tests/system/test_restart.py).
+A missing `guest.folder` still ended the machine, since even the placeholder was started there. But a state has its own working folder, and the process's real one matters only to a server that starts.
+So a guest that is to be given an image now starts in `/` if the folder is missing. A deploy, a restart and the first start still need it.
+
+**Tests.** `test_a_program_that_cannot_be_loaded_costs_neither_the_state_nor_a_machine` and `test_a_power_cut_after_the_servers_first_folder_was_removed_costs_no_machine`, in [test_restart.py](../tests/system/test_restart.py).

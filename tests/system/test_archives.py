@@ -3,6 +3,7 @@
 import fcntl
 import os
 import re
+import select
 import shutil
 import tempfile
 import time
@@ -72,6 +73,18 @@ class Archives(FaultTest):
         other.fault("kill all")
         other.restart(30)
         self.assertEqual(ask(client, "next(numbers)"), first + 1)
+
+    def test_a_client_that_connected_after_the_save_and_only_waits_is_reset(self):
+        lab, earlier = self.start_counter()
+        self.save(lab, "b")
+        later = self.connect(lab, timeout_s=2)
+        self.assertEqual(ask(later, "1"), 1)
+        self.end_replicas(lab)
+        self.assert_succeeds(self.abreast(lab, "a", "restore", "--yes"))
+        lab.restart(30)
+        self.assertRaises(ConnectionResetError, earlier.recv, 1)
+        with self.known_bug(910):
+            self.assertTrue(select.select([later], [], [], 2)[0])
 
     def test_what_a_killed_save_or_restore_leaves_is_cleared_up(self):
         lab, _ = self.start_counter()

@@ -3,17 +3,21 @@
 import contextlib
 import os
 import shutil
+import signal
 import tempfile
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lab import redis_server
+from lab.single_faults import wait_steady
 from support import obliging
 from support.obliging import ask
 from support.servers import ServerTest
 from test_upkeep import change_settings
 
+ORDER_IS_READ_EVERY_S = 0.4
 LEDGER = """
 import sqlite3
 ledger = sqlite3.connect("ledger.db", isolation_level=None)
@@ -37,6 +41,14 @@ class RestartTest(ServerTest):
         with self.assertRaises(ConnectionError):
             connection.sendall(b"1\r\n")
             connection.recv(100)
+
+    def assert_waiting_clients_are_reset(self, lab):
+        clients = [self.connect(lab, timeout_s=5) for _ in range(20)]
+        for client in clients[1:]:
+            self.assertEqual(ask(client, "1"), 1)
+        self.restart(lab)
+        for client in clients:
+            self.assertRaises(ConnectionResetError, client.recv, 1)
 
     def open_ledger(self, lab):
         client = self.connect(lab, timeout_s=20)
@@ -99,6 +111,9 @@ class Restart(RestartTest):
         lab.restart(30)
         self.assert_debits(client, 40)
 
+    def test_clients_that_only_wait_are_reset(self):
+        self.assert_waiting_clients_are_reset(self.start(obliging.COMMAND, "guest.cores=2"))
+
     def plant_a_crash(self, lab):
         """It comes after the next checkpoint, and so after each recovery too."""
         client = self.open_ledger(lab)
@@ -135,6 +150,22 @@ class Restart(RestartTest):
 class WithTheLog(RestartTest):
     storage = None
     cores = 4
+
+    def test_clients_that_only_wait_are_reset(self):
+        self.assert_waiting_clients_are_reset(self.start(obliging.COMMAND))
+
+    def test_a_power_cut_after_the_servers_first_folder_was_removed_costs_no_machine(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        lab = self.start_server(obliging.COMMAND, set=[f"guest.folder={folder}"])
+        client = self.connect(lab, timeout_s=20)
+        self.assertEqual(ask(client, "(kept := 7)"), 7)
+        os.rmdir(folder)
+        lab.fault("kill all")
+        lab.restart(30)
+        self.assertEqual(ask(client, "kept"), 7)
+        lab.kill("primary")
+        self.assertEqual(ask(client, "kept"), 7)
 
     def test_a_build_that_cannot_start_fails_the_command_and_the_old_server_is_back(self):
         folder = self.enterContext(tempfile.TemporaryDirectory())
@@ -222,9 +253,23 @@ class WithTheLog(RestartTest):
         self.assertEqual(ask(self.connect(lab), numbers), first)
         self.assertEqual(at_depth("pass"), before)
 
+    def spread_looks_at_the_order(self, lab):
+        """A machine that has been stopped for a whole period looks at once, and so keeps that phase."""
+        lab.wait_warm(30)
+        machines = [lab.state().nodes[machine].process[0] for machine in "abc"]
+        for pid in machines:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(ORDER_IS_READ_EVERY_S)
+        for pid in machines:
+            time.sleep(ORDER_IS_READ_EVERY_S / len(machines))
+            os.kill(pid, signal.SIGCONT)
+        time.sleep(1)  # for any failover that this has caused to show
+        wait_steady(lab, 30)
+
     def test_no_replica_takes_over_from_one_that_has_obeyed_first(self):
         lab = self.start(obliging.COMMAND, spares=1)
         for _ in range(3):
+            self.spread_looks_at_the_order(lab)
             before = lab.wait_warm(30)
             self.restart(lab)
             events = lab.report(lab.wait_protected(20)["primary"], "history")["events"]

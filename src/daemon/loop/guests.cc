@@ -131,6 +131,7 @@ void Guests::launch(One& one, const replica::NextGuest& next, Options options,
     options.last_files_fd = one.inheritance.get();
     options.drops_store = next.drops_store;
   }
+  options.may_lack_folder = !next.is_heir;
   one.origin.start_only_from(name, one.process, std::move(options));
   await_first_park(*one.process, stop);
   one.origin.note_started();

@@ -61,12 +61,17 @@ void RealEnvironment::start_guest() {
   link_.end_feed();
   guests_.end_deploy();
   image_.reset();
+  const auto start = [&] {
+    launch::GuestProcess::Options options = guest_options(config_, port_.mtu());
+    options.may_lack_folder = has_fallen_back_ && !permit();
+    guests_.start(std::move(options));
+  };
   try {
-    guests_.start(guest_options(config_, port_.mtu()));
+    start();
   } catch (const Error& error) {
     if (!fall_back_on_placeholder()) throw;
     spdlog::warn(error.what());
-    guests_.start(guest_options(config_, port_.mtu()));
+    start();
   }
 }
 
@@ -79,6 +84,7 @@ bool RealEnvironment::fall_back_on_placeholder() {
       "{} cannot be loaded from this machine's disk, so the service's own copies will be used.",
       guests_.release().command.empty() ? "The server" : guests_.release().command.front());
   guests_.choose_placeholder();
+  has_fallen_back_ = true;
   return true;
 }
 

@@ -161,6 +161,7 @@ class RealEnvironment final : public replica::Environment {
   replica::Fingerprint next_fingerprint() override { return guests_.next_fingerprint(); }
   void take_up_next_guest() override;
   void freeze_shadow() override { guests_.freeze(image_.value()); }
+  uint16_t listening_port() override { return guest().listening_port(); }
   replica::Legacy legacy() override { return guests_.legacy(); }
   void pass_to_heir() override { guests_.pass_to_heir(); }
   bool heir_took_store() override { return guests_.heir_took_store(); }
@@ -221,6 +222,7 @@ class RealEnvironment final : public replica::Environment {
   std::optional<dirty::TrackedImage> image_;  // made when first needed
   bool expects_warm_joiner_ = false;
   bool uses_shadow_ = false;
+  bool has_fallen_back_ = false;          // on the placeholder, so the service had started
   std::unique_ptr<Preloader> preloader_;  // only while there is no image
   Link link_;                             // after the image, which its thread uses
   Upkeep upkeep_;                         // and after the link

@@ -151,6 +151,10 @@ GuestProcess::GuestProcess(const Options& options)
   if (!logs.empty()) log_files_.emplace(control_, logs, find_user(options.user));
   Descriptor adopted = options.image_fd < 0 ? Descriptor() : copy_for_guest(options.image_fd);
   control_->adopted_image_fd = std::max(adopted.get(), 0);
+  std::error_code ignored;
+  const bool does_without_folder =
+      layout.is_folder_in_volume ||
+      (options.may_lack_folder && !std::filesystem::is_directory(layout.folder, ignored));
   Spawned spawned = spawn(options, processor_,
                           {.control = control_fd_.get(),
                            .image = image_fd(),
@@ -158,7 +162,7 @@ GuestProcess::GuestProcess(const Options& options)
                            .volumes = is_restart ? options.last_files_fd : volumes.get(),
                            .hand_over = files_writer.get(),
                            .adopted_image = adopted.get()},
-                          layout.is_folder_in_volume ? "/" : options.folder);
+                          does_without_folder ? "/" : options.folder);
   if (adopted) first_image_ = std::exchange(*image_, std::move(adopted));
   pid_ = spawned.pid;
   files_ = std::move(spawned.files);

@@ -73,7 +73,8 @@ class GuestProcess {
     std::vector<std::string> command;      // a bare name is looked for in PATH
     std::vector<std::string> environment;  // "NAME=value"; nothing is inherited
     std::string user = "nobody";
-    std::string folder;                                 // to start in; empty for the current one
+    std::string folder;            // to start in; empty for the current one
+    bool may_lack_folder = false;  // it is to be given an image, which has its own
     guest::LimitSettings limits = guest::kUsualLimits;  // a twin's image brings its own
     std::vector<std::filesystem::path> logs;            // files, or folders of them
     std::vector<Volume> volumes;

@@ -48,6 +48,18 @@ class RecentResets {
     return all ? perhaps_lost(now) : reports;
   }
 
+  // Of the connections of a server that has been started anew. They wait for send_owed().
+  void owe(std::vector<lockstep::Report> resets) { owed_ = std::move(resets); }
+  // The old server is not coming back. The new one may have dialled from the same ports meanwhile.
+  template <typename IsInUse>
+  void send_owed(Time now, IsInUse is_in_use) {
+    if (owed_.empty()) return;
+    for (const lockstep::Report& reset : std::exchange(owed_, {})) {
+      if (!is_in_use(reset.tuple)) note(reset, now);
+    }
+    repeat_from(now);
+  }
+
   // Nothing could be released for that long, so it doesn't count towards their age.
   void note_outage(Duration length) { outages_ += length; }
 
@@ -127,6 +139,7 @@ class RecentResets {
   }
 
   std::deque<Reset> resets_;
+  std::vector<lockstep::Report> owed_;  // no more than a guest has connections
   Duration outages_{};
   Time lost_from_{};  // likewise less the outages
   size_t rounds_done_ = kRoundGaps.size();

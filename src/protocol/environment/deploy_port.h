@@ -60,6 +60,8 @@ class DeployPort {
   // A trial. From the next capture on the shadow stays as it is, and so do the twin and the disks.
   // Until thaw_shadow() there is neither another capture nor hang_up(), but before start_guest().
   virtual void freeze_shadow() {}
+  // In a rehearsal: one on which clients could reach the server as that began, or 0.
+  virtual uint16_t listening_port() { return 0; }
   virtual Legacy legacy() { return {}; }
   // The guest is parked, and its server has ended. Once this work is done the guest is the heir, in
   // its first park, and the old one is kept.

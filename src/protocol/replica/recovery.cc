@@ -20,6 +20,7 @@ constexpr Duration kTestimonyLasts = 1s;
 constexpr Duration kDiskAnswersWithin = 2s;
 constexpr Duration kDiskThatCountsAnswersWithin = 20s;
 constexpr uint64_t kTriesBeforeMakingWay = 2;
+constexpr Duration kRollCallEndsWithin = 10s;
 constexpr Duration kClaimAgainAfter = 100ms;
 constexpr size_t kMaxClaims = 32;  // whose answers are awaited
 // A replica saves a checkpoint each second, and speaks by its clock in between. The clock must come
@@ -47,6 +48,7 @@ void Recovery::on_record(const Record& record, const ArbiterReply& reply, bool h
     has_notices_ = false;
     latest_.emplace(record, replica_.settings.name);
     witnesses_.clear();
+    new_names_.clear();
     spares_.clear();
   }
   has_notices_ |= has_notices;
@@ -81,8 +83,14 @@ void Recovery::on_testimony(const Testimony& testimony) {
   latest_.value().hear(testimony);
   if (const auto spare = spares_.find(testimony.witness.address); spare != spares_.end())
     spare->second.has_answered = true;
-  if (others().contains(testimony.witness.name))
-    witnesses_[testimony.witness.name] = {clocks_.now, testimony};
+  for (const auto& [name, address] : others()) {
+    if (name == testimony.witness.name) {
+      witnesses_[name] = {clocks_.now, testimony};
+      new_names_.erase(name);
+    } else if (address == testimony.witness.address) {
+      new_names_[name] = testimony.witness.name;
+    }
+  }
 }
 
 void Recovery::testify(Testimony& testimony) const {
@@ -113,6 +121,7 @@ void Recovery::advance() {
     note_ = under_way->is_done() ? "" : under_way->note();
     if (under_way->is_done()) claim_or_restart();
   }
+  if (step_ == Step::kCallingRoll) watch_roll_call();
   if (step_ == Step::kRestarting && replica_.guest) claim_or_restart();
   if (step_ == Step::kClaiming && clocks_.now >= asked_at_ + kClaimAgainAfter) claim();
 }
@@ -271,10 +280,18 @@ std::optional<std::string> Recovery::reason_to_wait() const {
         found != witnesses_.end() && clocks_.now < found->second.heard_at + kTestimonyLasts;
     if (!is_heard || found->second.testimony.is_undecided) {
       if (has_waited_enough()) continue;
+      const std::string advice =
+          new_names_.contains(name)
+              ? fmt::format(
+                    "If {} is {} under a new name, put the old one back until the service "
+                    "has returned. ",
+                    new_names_.at(name), name)
+              : "";
       return fmt::format(
-          "The service is down. Waiting to hear what {0} has, which may be later. If {0} is gone "
+          "The service is down. Waiting to hear what {0} has, which may be later. {1}If {0} is "
+          "gone "
           "for good, `abreast restore-record --revive` serves without it.",
-          name);
+          name, advice);
     }
     const Testimony& theirs = found->second.testimony;
     if (theirs.record && record_.value().names(theirs.witness))
@@ -380,18 +397,56 @@ void Recovery::claim_or_restart() {
     is_restart_ = false;
     gives_up_restart_ = true;
   } else if (is_wanted) {
-    replica_.restart_tried_in = record_.value().epoch;
     is_restart_ = true;
-    step_ = Step::kRestarting;
     note_ = "Starting the server anew on its files.";
-    replica_.guest.reset();
-    replica_.recent_resets = {};
-    replica_.environment.hang_up();
-    if (!replica_.environment.start_guest_on_files()) fail("The new server cannot be loaded.");
-    return;
+    const uint64_t epoch = record_.value().epoch;
+    return std::exchange(replica_.roll_called_in, epoch) == epoch ? restart() : call_roll();
   }
   step_ = Step::kClaiming;
   claim();
+}
+
+// The server doesn't run in such a batch.
+void Recovery::call_roll() {
+  Guest& guest = replica_.guest.value();
+  step_ = Step::kCallingRoll;
+  roll_called_at_ = clocks_.awake;
+  if (replay_.value().is_empty()) {
+    take_up_checkpoint();
+    replica_.disk.restore_connections(found_.value().mark, replica_.primary_heard_at, guest);
+  }
+  guest.resume();
+  guest.feed(bytes_of(wire::Batch{.flags = wire::Batch::kCut | wire::Batch::kResend,
+                                  .number = guest.last_fed() + 1,
+                                  .stamp_ns = replay_.value().stamp_ns()}));
+}
+
+// A mount finds out by its signs of life.
+void Recovery::on_guest_output(const Output& output) {
+  if (RollForward* under_way = replay()) return under_way->on_guest_output(output);
+  lockstep::Report report = output.report;
+  if (step_ != Step::kCallingRoll || report.kind != lockstep::Report::Kind::kQuiet ||
+      wire::is_mount(report.tuple.client))
+    return;
+  report.kind = lockstep::Report::Kind::kSegment;
+  report.flags = wire::kRst | wire::kAck;
+  last_servers_resets_.push_back(report);
+}
+
+void Recovery::watch_roll_call() {
+  if (replica_.guest.value().parked()) return restart();
+  if (clocks_.awake > roll_called_at_ + kRollCallEndsWithin)
+    fail("The old server's connections cannot be listed, so a restart will reset none.");
+}
+
+void Recovery::restart() {
+  replica_.restart_tried_in = record_.value().epoch;
+  step_ = Step::kRestarting;
+  replica_.guest.reset();
+  replica_.recent_resets = {};
+  replica_.recent_resets.owe(std::move(last_servers_resets_));
+  replica_.environment.hang_up();
+  if (!replica_.environment.start_guest_on_files()) fail("The new server cannot be loaded.");
 }
 
 void Recovery::fail(const std::string& sentence) {

@@ -25,7 +25,8 @@ class Recovery {
     kReady,  // the disk has the state, and nobody has a better claim
     kLoading,
     kReplaying,
-    kRestarting,  // another guest is starting, to be given the loaded one's files
+    kCallingRoll,  // the loaded guest reports its connections, which a restart must reset
+    kRestarting,   // another guest is starting, to be given the loaded one's files
     kClaiming,
     kWon,     // the replica has a session, and its guest is parked
     kFailed,  // and the guest is of no use
@@ -56,6 +57,7 @@ class Recovery {
   void on_loaded();
   // Null unless it is replaying.
   RollForward* replay() { return step_ == Step::kReplaying ? &*replay_ : nullptr; }
+  void on_guest_output(const Output& output);
   void fail(const std::string& sentence);
   // Says whether the reply was to the claim, or from a single member.
   bool on_reply(const ArbiterReply& reply);
@@ -97,6 +99,9 @@ class Recovery {
   bool is_restart_ordered() const;
   void claim();
   void claim_or_restart();
+  void call_roll();
+  void watch_roll_call();
+  void restart();
   void take_up_checkpoint();
   void win(int64_t version);
 
@@ -113,6 +118,7 @@ class Recovery {
   std::optional<LatestState> latest_;  // with all the evidence since then
   Time later_since_{};
   std::map<std::string, Witness> witnesses_;
+  std::map<std::string, std::string> new_names_;  // of those that answer at others' addresses
   MemberPoll members_;
   Time asked_at_ = Time::min();
   std::map<std::string, IntroducedSpare> spares_;  // by their addresses
@@ -127,6 +133,8 @@ class Recovery {
   uint64_t loaded_bytes_ = 0;
   Time load_moved_at_ = clocks_.awake;  // when those last changed, or nothing was to be loaded
   std::deque<uint64_t> claims_;         // the IDs of those requests
+  Time roll_called_at_{};               // by the awake clock
+  std::vector<lockstep::Report> last_servers_resets_;
   bool is_restart_ = false;
   bool gives_up_restart_ = false;  // which uses up the order all the same
 };

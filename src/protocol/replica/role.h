@@ -136,6 +136,7 @@ struct Replica {
   } replay_tries;
   // The epoch in which this machine began to start the server anew, until that has loaded.
   std::optional<uint64_t> restart_tried_in;
+  std::optional<uint64_t> roll_called_in;  // once, or a state that can't answer would bar a restart
   Time replaced_for_disk_at = Time::min();
   Canvass canvass{environment, settings, clocks, last_request_id, session};
 };

@@ -20,9 +20,7 @@ class Spare : public Role {
     return !replica_.crash_trial.expects_return() || !replica_.input_queue.has_room();
   }
   bool awaits_probes() const override { return true; }
-  void on_guest_output(const Output& output) override {
-    if (RollForward* replay = recovery_.replay()) replay->on_guest_output(output);
-  }
+  void on_guest_output(const Output& output) override { recovery_.on_guest_output(output); }
   void on_guest_parked() override {
     if (RollForward* replay = recovery_.replay()) replay->on_guest_parked();
   }
