@@ -11,8 +11,17 @@ The pages don't change, so neither the backup nor a disk is sent them. The recor
 
 A list of each file's pages for the host would have kept less garbage, but the host's list has 64 places.
 
-**What still takes time.** Each name is a few records. A file that the server leaves mapped and writable as it ends is copied, since its bytes lie in the server's own memory. `abreast restart` copies all.
+A file that the server left mapped and writable was at first still copied, since its bytes lie in the server's own memory, and copied again when the new build mapped it.
+Such a mapping now stays in the image as a stored memfd's does, if it has 1 MiB and its file has a name. With 100 MiB, on three crowded cores, one run each:
 
-**Cost.** A runtime of 0.1.0 refuses these records, so a deploy back to it is rolled back if the files have 1 MiB.
+| the new build | stall before, in ms | now |
+|---|---|---|
+| maps it in the same way | 2,396 | 334 |
+| leaves it alone | 2,098 | 479 |
+| maps it read-only | 1,726 | 1,992 |
 
-**Test.** `test_a_volumes_size_does_not_add_to_the_stall` and `KeptFiles`, in [test_deploy.py](../tests/system/test_deploy.py).
+**What still takes time.** Each name is a few records. The last row is the new server's own `mmap`, which is a copy in any guest. Mappings beyond the 64 places are copied, and `abreast restart` copies all.
+
+**Cost.** A runtime of 0.1.0 refuses these records, so a deploy back to it is rolled back if the files have 1 MiB. A kept mapping counts as memory until the new build unmaps or removes the file.
+
+**Tests.** `test_a_volumes_size_does_not_add_to_the_stall` and `KeptFiles`, in [test_deploy.py](../tests/system/test_deploy.py).

@@ -449,6 +449,40 @@ os.pwrite(sparse := os.open('sparse', os.O_CREAT | os.O_RDWR), b'far', 9 << 20),
         self.cut_power(lab)
         self.assertEqual(ask(client, self.SURVEY), before)
 
+    def test_one_that_is_left_mapped_stays_where_it_is_whatever_the_next_builds_do_with_it(self):
+        first = f"import ctypes, mmap, zlib; os.chdir('{self.root}'); "
+        mapping = "maps = [mmap.mmap(os.open(name, os.O_RDWR), 0) for name in ('stored', 'written')]; "
+        lab = self.start_lab(guest=storing(first), verify=True, set=[f'guest.volumes=["{self.root}"]'])
+        client = self.connect(lab, 30)
+        making = f"""
+elsewhere = mmap.mmap(-1, 20 << 20)  # so that no copy has the same address by chance
+open('stored', 'wb').truncate(4 << 20); open('written', 'wb').write(os.urandom((3 << 20) + 5)); {mapping}
+maps[0].write(os.urandom(4 << 20)); maps[1][9000:9003] = b'new'
+small = mmap.mmap(os.open('small', os.O_CREAT | os.O_RDWR), 0) if open('small', 'wb').write(b'o' * 9000) else 0
+small[5000:5003] = b'new'
+nameless = mmap.mmap(os.open('nameless', os.O_RDWR), 0) if open('nameless', 'wb').truncate(2 << 20) else 0
+nameless.write(b'x' * (2 << 20)); os.remove('nameless')
+"""
+        ask(client, f"exec({making!r}, globals())")
+        survey = "{name: zlib.crc32(open(name, 'rb').read()) for name in os.listdir()}"
+        address = "ctypes.addressof(ctypes.c_char.from_buffer(maps[0]))"
+        before, first_address = ask(client, survey), ask(client, address)
+        lab.wait_protected(30)
+        vandal = mapping + "maps[0][:3] = b'bad'; os.remove('written'); os._exit(7)"
+        self.assert_rolled_back(lab.deploy(storing(first + vandal), *PATIENT), "status 7")
+        for statement in mapping, "pass", mapping.replace("RDWR), 0", "RDONLY), 0, prot=1"):
+            self.assertEqual(ask(client, survey), before)
+            lab.wait_protected(30)
+            self.deploy(lab, storing(first + statement))
+            if statement == mapping:
+                self.assertEqual(ask(client, address), first_address)
+        lab.checkpoint()
+        status = lab.wait_protected(30)
+        self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
+        self.fail_over(lab)
+        self.cut_power(lab)
+        self.assertEqual(ask(client, survey), before)
+
 
 class ChangedMachines(DeployTest):
     """The service's state names what it runs, whatever has become of the machines' files."""

@@ -6,9 +6,11 @@
 #include "guest/core/cores.h"
 #include "guest/core/gauges.h"
 #include "guest/core/immortal.h"
+#include "guest/core/machine.h"
 #include "guest/core/refusals.h"
 #include "guest/filesystem/aliases.h"
 #include "guest/threads/long_call.h"
+#include "guest/threads/phase.h"
 
 namespace abreast::guest {
 namespace {
@@ -183,6 +185,14 @@ long fill_in_steps(const MappedRange& range) {
   return 0;
 }
 
+Region region_of(const Mapping& mapping) {
+  return {mapping.begin, window::offset_of(mapping.begin), mapping.end - mapping.begin};
+}
+
+bool is_kept(const Mapping& mapping) {
+  return server_has_ended() && std::ranges::count(control().bequest.kept, region_of(mapping)) != 0;
+}
+
 }  // namespace
 
 Mapping* mapping_at(uintptr_t address) {
@@ -276,11 +286,40 @@ long map_file(const MappedRange& range, bool may_pause) {
   return fill_in_steps(range);
 }
 
-bool adopt_mapping(Node& file, int64_t offset, uintptr_t address, size_t bytes) {
-  if (!window::is_free(address, bytes)) return false;
-  gauge(Limit::kMemory).used += window::take_at(address, bytes);
-  add_unclaimed(file, offset, address, address + bytes);
-  return true;
+void keep_for_heir(const Mapping& mapping, Bequest& bequest) {
+  if (mapping.holds_bytes() && bequest.kept_count < bequest.kept.size())
+    bequest.kept[bequest.kept_count++] = region_of(mapping);
+}
+
+void keep_named_files_mappings(Bequest& bequest) {
+  constexpr size_t kLeastKeptBytes = 1 << 20;  // less is copied in a few milliseconds
+  for (const Mapping& mapping : *by_address) {
+    if (mapping.end - mapping.begin < kLeastKeptBytes || mapping.file->is_on_disk()) continue;
+    struct stat status {};
+    mapping.file->describe(status);
+    if (status.st_nlink > 0) keep_for_heir(mapping, bequest);
+  }
+}
+
+const Mapping* find_kept_mapping(Node& file, int64_t offset) {
+  return file.mappings().find([&](const Mapping& mapping) {
+    return !mapping.part(offset, offset + 1).empty() && is_kept(mapping);
+  });
+}
+
+void write_kept_mappings(Node& file, state::Writer& writer) {
+  file.mappings().visit_while([&](const Mapping& mapping) {
+    if (is_kept(mapping))
+      writer.add(state::KeptMemory{mapping.offset, mapping.begin, mapping.end - mapping.begin});
+    return true;
+  });
+}
+
+void adopt_mapping(Node& file, const state::KeptMemory& kept) {
+  if (!window::is_free(kept.address, kept.bytes))
+    give_up("the addresses of a file that the last build left mapped are taken");
+  gauge(Limit::kMemory).used += window::take_at(kept.address, kept.bytes);
+  add_unclaimed(file, kept.offset, kept.address, kept.address + kept.bytes);
 }
 
 const Mapping* find_unclaimed_mapping(Node& file, int64_t offset, size_t bytes) {

@@ -8,6 +8,8 @@
 
 namespace abreast::guest {
 
+struct Bequest;
+
 // Null if no file is mapped there. Any address will do.
 Mapping* mapping_at(uintptr_t address);
 bool maps_files(uintptr_t address, size_t bytes);
@@ -29,9 +31,19 @@ bool watches_stores();
 // LongCall, and otherwise a SoleCall.
 long map_file(const MappedRange& range, bool may_pause);
 
-// Takes pages that the last build left in the image as a shared, writable mapping. False if their
-// addresses are not free. Until it is claimed the mapping doesn't hold its file, and goes with it.
-bool adopt_mapping(Node& file, int64_t offset, uintptr_t address, size_t bytes);
+// For a deploy. Adds the mapping's pages to those that stay in the image, if it holds its file's
+// bytes and the list has room.
+void keep_for_heir(const Mapping& mapping, Bequest& bequest);
+// The same for each large mapping of a file that has a name.
+void keep_named_files_mappings(Bequest& bequest);
+// These two go by Control::bequest. The first gives the one that has that byte, or null.
+const Mapping* find_kept_mapping(Node& file, int64_t offset);
+void write_kept_mappings(Node& file, state::Writer& writer);
+
+// Takes pages that the last build left in the image as a shared, writable mapping. Gives up if
+// their addresses are not free. Until it is claimed the mapping doesn't hold its file, and goes
+// with it.
+void adopt_mapping(Node& file, const state::KeptMemory& kept);
 // One such that has some of those bytes, or null. After the second it is the server's.
 const Mapping* find_unclaimed_mapping(Node& file, int64_t offset, size_t bytes);
 const Mapping* claim_mapping(Node& file, int64_t offset, size_t bytes);

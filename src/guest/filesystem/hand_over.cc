@@ -8,6 +8,7 @@
 #include "guest/core/identity.h"
 #include "guest/core/machine.h"
 #include "guest/filesystem/claims.h"
+#include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/tree.h"
 #include "guest/filesystem/volumes.h"
 #include "guest/threads/phase.h"
@@ -117,20 +118,34 @@ class Sender {
         return send(record, path, bytes_in(first->second.view()));
       }
     }
-    const auto holds_bytes = [](const Mapping& mapping) { return mapping.holds_bytes(); };
-    if (node.contents().lie_within(kept_) && node.mappings().find(holds_bytes) == nullptr) {
+    if (node.contents().lie_within(kept_)) {
       record.status.st_size = 0;
       send(record, path);
       node.contents().bequeath(writer_);
-      return writer_.flush();
+      writer_.flush();
+      node.mappings().visit_while([&](const Mapping& mapping) {
+        if (mapping.holds_bytes())
+          send_data(node, mapping.offset, std::min(mapping.end_offset(), node.size()));
+        return true;
+      });
+    } else {
+      send(record, path);
+      send_data(node, 0, node.size());
     }
-    send(record, path);
+    write_kept_mappings(node, writer_);
+    writer_.flush();
+  }
+
+  // But for what kept mappings hold.
+  static void send_data(Node& node, int64_t from, int64_t to) {
     const MutableBytes block = machine().file_block;
-    for (int64_t at = 0;
-         at < node.size() && (at = node.next_data(at, node.size())) < node.size();) {
+    for (int64_t at = from; at < to && (at = node.next_data(at, to)) < to;) {
+      if (const Mapping* kept = find_kept_mapping(node, at)) {
+        at = kept->end_offset();
+        continue;
+      }
       int64_t end = at + kPageBytes;
-      while (end < node.size() && end - at < std::ssize(block) &&
-             node.next_data(end, end + 1) == end)
+      while (end < to && end - at < std::ssize(block) && node.next_data(end, end + 1) == end)
         end += kPageBytes;
       const long count = node.read_at_rest(block.first(end - at), at);
       send({.kind = Kind::kData, .offset = at}, {}, block.first(count));

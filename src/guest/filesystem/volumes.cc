@@ -7,6 +7,7 @@
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
 #include "guest/filesystem/claims.h"
+#include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/place.h"
 #include "guest/volume_stream.h"
 
@@ -53,8 +54,11 @@ class Filler {
   void take_kept_contents(Bytes block) {
     for (Reader reader(block); !reader.done();) {
       const auto record = state::take_record(reader);
-      if (!record || !latest_->contents().inherit(*record))
+      if (record && record->tag == state::Tag::kKeptMemory) {
+        adopt_mapping(*latest_, record->as<state::KeptMemory>());
+      } else if (!record || !latest_->contents().inherit(*record)) {
         give_up("the last build's files came damaged");
+      }
     }
   }
 

@@ -9,10 +9,6 @@
 namespace abreast::guest::memory_files {
 namespace {
 
-Region region_of(const Mapping& mapping) {
-  return {mapping.begin, window::offset_of(mapping.begin), mapping.end - mapping.begin};
-}
-
 void check_room(long result) {
   if (result < 0) give_up("there is no room for a memfd that the last build stored");
 }
@@ -21,17 +17,13 @@ void check_room(long result) {
 
 void list_kept(StoredFile& file, Bequest& bequest) {
   file.node().mappings().visit_while([&](const Mapping& mapping) {
-    if (bequest.kept_count == bequest.kept.size()) return false;
-    if (mapping.holds_bytes()) bequest.kept[bequest.kept_count++] = region_of(mapping);
+    keep_for_heir(mapping, bequest);
     return true;
   });
 }
 
-void write(StoredFile& file, const Bequest& bequest, state::Writer& writer) {
+void write(StoredFile& file, state::Writer& writer) {
   Node& node = file.node();
-  auto is_kept = [&](const Mapping& mapping) {
-    return std::ranges::count(bequest.kept, region_of(mapping)) != 0;
-  };
   const struct stat& status = node.attributes();
   writer.add(state::File{.size = node.size(),
                          .position = file.seek(0, SEEK_CUR),
@@ -42,17 +34,11 @@ void write(StoredFile& file, const Bequest& bequest, state::Writer& writer) {
                          .changed_ns = to_nanoseconds(status.st_ctim)});
   const MutableBytes page(machine().file_block.data(), kPageBytes);
   for (int64_t at = 0; at < node.size() && (at = node.next_data(at, node.size())) < node.size();) {
-    const Mapping* kept = node.mappings().find([&](const Mapping& mapping) {
-      return !mapping.part(at, at + 1).empty() && is_kept(mapping);
-    });
+    const Mapping* kept = find_kept_mapping(node, at);
     if (kept == nullptr) writer.add(state::FileData{at}, page.first(node.read_at_rest(page, at)));
     at = kept != nullptr ? kept->end_offset() : at + std::ssize(page);
   }
-  node.mappings().visit_while([&](const Mapping& mapping) {
-    if (is_kept(mapping))
-      writer.add(state::KeptMemory{mapping.offset, mapping.begin, mapping.end - mapping.begin});
-    return true;
-  });
+  write_kept_mappings(node, writer);
 }
 
 StoredFile& restore(const state::File& form) {
@@ -78,9 +64,7 @@ void restore_part(StoredFile& file, const state::Record& record) {
     file.node().attributes() = before;
     return;
   }
-  const auto kept = record.as<state::KeptMemory>();
-  if (!adopt_mapping(file.node(), kept.offset, kept.address, kept.bytes))
-    give_up("the addresses of a memfd that the last build stored are taken");
+  adopt_mapping(file.node(), record.as<state::KeptMemory>());
 }
 
 }  // namespace abreast::guest::memory_files

@@ -11,7 +11,7 @@ namespace abreast::guest::memory_files {
 // Adds as many of its mappings as there is room for.
 void list_kept(StoredFile& file, Bequest& bequest);
 // All but its Holder.
-void write(StoredFile& file, const Bequest& bequest, state::Writer& writer);
+void write(StoredFile& file, state::Writer& writer);
 
 // The caller must let go of it.
 StoredFile& restore(const state::File& form);

@@ -3,6 +3,7 @@
 #include "guest/core/gauges.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
+#include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/hand_over.h"
 #include "guest/signals/signals.h"
 #include "guest/succession/descriptor_store.h"
@@ -52,12 +53,15 @@ void remember_signal(uint64_t id) {
   publish_signals();
 }
 
-// The host rolls the guest back afterwards, so its process must outlast the server's end.
+// The host rolls the guest back afterwards, so its process must outlast the server's end. A
+// control has the signal 0.
 void rehearse_signal(int signal) {
-  if (is_unhandled(signal)) return;
+  if (signal != 0 && is_unhandled(signal)) return;
   is_rehearsing = true;
   server_phase = ServerPhase::kEnding;
-  send_from_manager(signal);
+  // It may have begun to listen on another machine.
+  tcp::only_stack().ports.publish_one();
+  if (signal != 0) send_from_manager(signal);
 }
 
 // What operators have ordered outlasts even a restart.
@@ -132,10 +136,9 @@ void obey(const wire::Order& order) {
     case wire::Order::kMoveLimit:
       return move_limit(order);
     case wire::Order::kSignal:
-      if (order.signal == 0 || order.signal > kLastSignal || server_phase != ServerPhase::kServing)
-        return;
+      if (order.signal > kLastSignal || server_phase != ServerPhase::kServing) return;
       if (order.value == 0) return rehearse_signal(order.signal);
-      if (std::ranges::count(signal_ids, order.value) != 0) return;
+      if (order.signal == 0 || std::ranges::count(signal_ids, order.value) != 0) return;
       if (is_unhandled(order.signal)) return control().unhandled_signal_id.store(order.value);
       remember_signal(order.value);
       return send_from_manager(order.signal);
@@ -187,6 +190,7 @@ void publish() {
     ++bequest.stored_files;
     memory_files::list_kept(static_cast<StoredFile&>(stored.file), bequest);
   });
+  keep_named_files_mappings(bequest);
   const uint32_t unfinished = tcp::count_unfinished(tcp::only_stack());
   const uint32_t closed = std::max(connections_before_ending, unfinished) - unfinished;
   bequest.lost_connections = tcp::count_left_open(tcp::only_stack()) + closed;
@@ -206,7 +210,7 @@ void bequeath(state::Writer& writer) {
     const state::Holder holder{state::Holder::kStore, stored.file.status_flags, stored.is_polled};
     if (stored.file.kind == File::Kind::kSocket)
       return static_cast<tcp::TcpSocket&>(stored.file).hand_over(writer, holder, stored.name);
-    memory_files::write(static_cast<StoredFile&>(stored.file), control().bequest, writer);
+    memory_files::write(static_cast<StoredFile&>(stored.file), writer);
     writer.add_named(holder, stored.name);
   });
 }

@@ -24,6 +24,11 @@ bool Ports::has_listener() {
   return bound.find([](const Listener& each) { return each.listening(); }) != nullptr;
 }
 
+void Ports::publish_one() {
+  const Listener* one = bound.find([](const Listener& each) { return each.listening(); });
+  if (one != nullptr) control().listening_port = one->port();
+}
+
 Listener* Ports::find(const wire::Tuple& tuple) {
   if (wire::is_mount(tuple.client)) return mounts::listener_for(*this, tuple);
   auto serves = [&](const Listener& each) {

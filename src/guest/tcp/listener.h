@@ -71,6 +71,7 @@ struct Ports {
   Listener* find(const wire::Tuple& tuple);
   bool is_bound(uint16_t port);
   bool has_listener();
+  void publish_one();  // as Control::listening_port
   void drop_stand_ins();
 
   List<Listener, &Listener::bound_link> bound;
