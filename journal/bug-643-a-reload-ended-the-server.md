@@ -9,6 +9,12 @@
 **Fix.** `abreast signal` first rehearses the signal with a deploy's trial: on the primary alone, with a frozen shadow, for one second of the server's clock. Then the guest is always rolled back, and the signal is given only if the server lived. Keeping the trial's state would have made clients wait for that whole second. A rehearsal can hurry the clock from timer to timer.
 
 At first a server that slept for over a second before it ended was not found out. The rehearsal now goes on to two minutes, in about 40 growing steps, which outlasts the 90 s that systemd gives a server to end. A soft stop, which ends the server only once its clients have left, shows by its closed listener.
-A server that goes on listening, and ends later still or of a later request, has answered clients with the signal in its state by then. No rollback may cross that, so it is a crash like any other: bug 82.
 
-**Test.** `test_a_signal_that_would_soon_end_the_server_is_refused` and `test_one_that_would_end_or_deafen_the_server_much_later_is_refused`, in [test_signal.py](../tests/system/test_signal.py).
+A handler may also only set a flag, which the server reads when it next has work. So after the first second the rehearsal brings a made-up client, and copies of the requests that wait, as a deploy's trial does. The price is that the server may log those twice.
+
+A runtime of 0.1.0 knows no rehearsal, and ignored the order. It is now given the real signal inside the trial, for one second. If the server ends, so does the process, and the backup takes over from the checkpoint before the signal. That costs a failover, where it cost the memory.
+
+**What is left.** A server that outlives all that, and ends later still or of a later request, has answered clients with the signal in its state by then. No rollback may cross that, so it is a crash like any other: bug 82.
+An idle service has no request to try. One can't be made up, since Abreast doesn't know the protocol, and an old one would not be the next. Waiting for one fails as it does for [a deploy](bug-641-a-build-that-died-of-its-first-request-was-kept.md).
+
+**Tests.** `test_a_signal_that_would_soon_end_the_server_is_refused` and those that follow it, in [test_signal.py](../tests/system/test_signal.py). `test_one_that_an_idle_server_heeds_only_at_its_next_request_is_refused` is expected to fail.

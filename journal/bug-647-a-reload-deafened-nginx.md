@@ -6,9 +6,11 @@
 
 **Cause.** nginx can't reload with `master_process off`, with or without Abreast.
 
-**Fix.** The command refuses SIGHUP for a program whose name begins with nginx. The rehearsal of bug 643 can't see it, since nginx goes on listening.
+**Fix.** At first the command only refused SIGHUP for a program whose name begins with nginx. The rehearsal of bug 643 couldn't see it, since nginx goes on listening.
 
-The rule behind the name is that a signal must not make the server drop new clients. A design for it, untried: end the rehearsal with a made-up connection, and refuse if the server closes that at once.
-But a server with a list of allowed clients closes it too. So it needs a control without the signal, in which a server that dies of the made-up client must be rolled back as well. Until then, nginx under another name is not found out.
+The rule behind the name is that a signal must not make the server drop new clients. So a made-up client now connects in the rehearsal, and the signal is refused if the server closes that connection within 0.1 s.
+A server with a list of allowed clients closes it too, which the control of bug 956 shows. A machine that joined never saw the server listen, so the runtime names a port as the rehearsal begins.
 
-**Test.** `test_nginx_is_not_reloaded`, in [test_signal.py](../tests/system/test_signal.py).
+The name's rule stays. It covers a runtime of 0.1.0, which gets no made-up client, and an nginx that accepts only once a client has sent something.
+
+**Tests.** `test_nginx_is_not_reloaded` and the two after it, in [test_signal.py](../tests/system/test_signal.py).

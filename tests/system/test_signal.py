@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import shutil
 import ssl
 import tempfile
 
@@ -29,6 +30,16 @@ async def main():
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, load)
     await (await asyncio.start_server(serve, "0.0.0.0", 7000, ssl=context)).serve_forever()
 asyncio.run(main())
+"""
+# It computes for long enough that a busy client's next request has come.
+ENDS_AT_NEXT_REQUEST = """
+import signal, time
+def on_signal(*_):
+    globals().update(answer=lambda _: os._exit(0))
+    end = time.monotonic() + 0.2
+    while time.monotonic() < end:
+        pass
+signal.signal(signal.SIGHUP, on_signal)
 """
 
 
@@ -139,10 +150,10 @@ class Signal(ServerTest):
         self.assertIn("was not given", reload(lab).stderr)
         self.assertEqual(ask(client, "1"), 1)
 
-    def assert_each_is_refused(self, handlers):
+    def assert_each_is_refused(self, handlers, first=""):
         lab = self.start_server(obliging.COMMAND, storage=None)
         client = self.connect(lab, 30)
-        self.assertIsNone(ask(client, "exec('import ctypes, signal', globals())"))
+        self.assertIsNone(ask(client, f"exec('import ctypes, signal; {first}', globals())"))
         before = lab.wait_protected()
         for handler, why in handlers.items():
             self.assertEqual(ask(client, f"[signal.signal(1, lambda *_: {handler}), 0][1]"), 0)
@@ -153,6 +164,26 @@ class Signal(ServerTest):
     def test_one_that_would_crash_the_server_costs_no_failover(self):
         crashes = "os.abort()", "ctypes.string_at(8)", "signal.raise_signal(9)"
         self.assert_each_is_refused(dict.fromkeys(crashes, "would end the server"))
+
+    def test_nor_does_one_whose_handler_overflows_its_stack(self):
+        overflow = "(threading.stack_size(1 << 16), threading.Thread(target=hash, args=[nested]).start())"
+        self.assert_each_is_refused(
+            {
+                overflow: "would end the server",
+                f"(signal.signal(11, lambda *_: 0), {overflow})": "would end the server",
+            },
+            first="import functools; nested = functools.reduce(lambda inner, _: (inner,), range(10_000), ())",
+        )
+
+    def test_one_that_the_server_heeds_only_at_its_next_client_is_refused(self):
+        self.assert_each_is_refused({'setattr(socket.socket, "accept", lambda _: os._exit(0))': "would end the server"})
+
+    def test_or_at_a_request_that_waits_for_the_rehearsal(self):
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client = self.connect(lab, 30)
+        self.assertIsNone(ask(client, f"exec({ENDS_AT_NEXT_REQUEST!r}, globals())"))
+        with Repeating(lambda _: self.assertEqual(ask(client, "1"), 1)):
+            self.assertIn("would end the server", reload(lab).stderr)
 
     def test_one_that_would_end_or_deafen_the_server_much_later_is_refused(self):
         self.assert_each_is_refused(
@@ -176,11 +207,44 @@ class Signal(ServerTest):
         lab = self.start_server(obliging.COMMAND, storage=None)
         idle = "__import__('signal').signal(1, lambda *_: 0), threading.Timer(100, os._exit, [0]).start()"
         self.assertIsNone(ask(self.connect(lab, 30), f"[{idle}][1]"))
-        result = reload(lab)
-        with self.known_bug(956):
-            self.assertEqual(result.returncode, 0)
+        self.assertEqual(reload(lab).returncode, 0)
+
+    def test_but_not_one_that_would_end_it_sooner_or_otherwise(self):
+        self.assert_each_is_refused(
+            {
+                "threading.Timer(50, os._exit, [0]).start()": "would end the server",
+                "sys.argv.append(0)": "would end the server",
+            },
+            first="threading.Timer(100, lambda: os._exit(len(sys.argv))).start()",
+        )
 
     def test_nginx_is_not_reloaded(self):
         site = self.enterContext(Site())
         lab = self.start_server(site.command, set=site.settings, storage=None)
         self.assertIn("nginx can't reload", reload(lab).stderr)
+
+    def test_nor_is_it_under_another_name_on_a_machine_that_joined(self):
+        site = self.enterContext(Site())
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        program = shutil.copy(site.command[0], f"{folder}/web")
+        lab = self.start_server([program, *site.command[1:]], set=site.settings, storage=None)
+        lab.command("abreast", "primary", "switchover")
+        lab.wait_protected()
+        self.assertIn("drop new clients", reload(lab).stderr)
+        self.assertIn("has been given", lab.command("abreast", "primary", "signal", "USR1"))
+
+    def test_a_server_that_drops_strangers_anyway_is_given_it(self):
+        lab = self.start_server(obliging.COMMAND, storage=None)
+        client = self.connect(lab, 30)
+        drop = "setattr(socket.socket, 'accept', lambda self, accept=socket.socket.accept: (each := accept(self), each[0].shutdown(1))[0])"
+        self.assertIsNone(ask(client, f"[__import__('signal').signal(1, lambda *_: 0), {drop}][1]"))
+        self.assertEqual(reload(lab).returncode, 0)
+
+    def test_one_that_an_idle_server_heeds_only_at_its_next_request_is_refused(self):
+        lab = self.start_server(obliging.COMMAND, storage="none")
+        client = self.connect(lab, 5)
+        self.assertIsNone(ask(client, f"exec({ENDS_AT_NEXT_REQUEST!r}, globals())"))
+        result = reload(lab)
+        with self.known_bug(643):
+            self.assertNotEqual(result.returncode, 0)

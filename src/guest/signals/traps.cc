@@ -36,7 +36,8 @@ void divert(void* context, Frame frame) {
   greg_t* registers = registers_of(context);
   std::copy_n(registers, NGREG, frame.registers.begin());
   uintptr_t stack = registers[REG_RSP];
-  if (frame.cause == Frame::Cause::kFault) {
+  // A fatal fault, which only a rehearsal lets come here, may have left no room on that stack.
+  if (frame.cause == Frame::Cause::kFault && !is_fatal(frame.signal)) {
     stack = stack_for_handler(frame.signal, stack);
   } else if (!interrupted_thread().is_on_call_stack(
                  stack)) {  // as it is when one of our checks fails
@@ -125,6 +126,13 @@ void on_child(int signal, siginfo_t* details, void* context) {
   if (details->si_code <= 0) drop_stray_signal(signal, details, context);
 }
 
+bool leaves_handler_no_stack(int signal, const siginfo_t& details, const greg_t* registers) {
+  constexpr uintptr_t kReachBelow = 128;  // the red zone
+  const auto stack = static_cast<uintptr_t>(registers[REG_RSP]);
+  const uintptr_t height = reinterpret_cast<uintptr_t>(details.si_addr) - (stack - kReachBelow);
+  return signal == SIGSEGV && height < kPageBytes && stack_for_handler(signal, stack) == stack;
+}
+
 void on_fault(int signal, siginfo_t* details, void* context) {
   // Only the kernel can give a positive code.
   if (details->si_code <= 0) return drop_stray_signal(signal, details, context);
@@ -154,6 +162,8 @@ void on_fault(int signal, siginfo_t* details, void* context) {
                        reinterpret_cast<greg_t>(details->si_addr) != registers[REG_RIP];
   if (machine().in_runtime && machine().core == 0 && of_data && abandon_call(registers)) return;
   if (machine().in_runtime || (is_fatal(signal) && !is_rehearsing)) die_of_signal(signal);
+  // Linux too kills a process whose handler has no stack.
+  if (is_rehearsing && leaves_handler_no_stack(signal, *details, registers)) signal = SIGKILL;
   divert(context, {.cause = Frame::Cause::kFault,
                    .signal = signal,
                    .code = details->si_code,

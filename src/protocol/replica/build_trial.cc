@@ -12,12 +12,9 @@ constexpr size_t kMaxRequestsTried = 64;
 // A server may listen before it loads its data. But clients wait for one that is never idle.
 constexpr Duration kLongestWaitForIdleness = 1s;
 constexpr int kIdlenessGetsOneIn = 4;  // parts of the time that is allowed
-// By the server's clock, which a rehearsal may hurry, since it is put back. That clock is never
-// behind the real one. At first each timer gets its turn, and after that the steps grow, until a
-// server that drains its clients before it ends would have given up on them.
-constexpr Duration kRehearsalIsExactFor = 1s;
-constexpr Duration kRehearsalLasts = 2min;
-constexpr int kLaterStepIsOneIn = 8;  // parts of the time so far
+// Of real time, for which clients wait.
+constexpr Duration kLongestRehearsal = 1s;
+constexpr Duration kLongestControl = 500ms;
 
 // No batch of the trial's outlasts it.
 template <typename Header>
@@ -36,19 +33,23 @@ std::optional<Buffer> with_no_batches_ahead(Bytes record) {
 
 BuildTrial::BuildTrial(Environment& environment, const Clocks& clocks, ServiceClock& service_clock,
                        const DeployOrder& order, uint64_t batch, const InputQueue& waiting,
-                       const lockstep::Rewriter& rewriter)
+                       const lockstep::Rewriter& rewriter, wire::Ipv4Address service)
     : environment_(environment),
       clocks_(clocks),
       service_clock_(service_clock),
       order_(order),
       batch_(batch),
       waiting_(waiting),
-      rewriter_(rewriter) {
+      rewriter_(rewriter),
+      service_(service) {
   environment_.guard_cut(0, 0, 0);
-  environment_.resume_guest();
-  issue(0, wire::Order{
-               .kind = step_ == Step::kRehearsing ? wire::Order::kSignal : wire::Order::kEndServer,
-               .signal = order_.rehearsed_signal});
+  if (order_.rehearsed_signal != 0) {
+    begin_rehearsal(signalled_.emplace(order_.rehearsed_signal, order_.release.id, service_),
+                    kLongestRehearsal);
+  } else {
+    environment_.resume_guest();
+    issue(0, wire::Order{.kind = wire::Order::kEndServer});
+  }
 }
 
 // No ACK can come, so the guest's TCP is told not to miss any.
@@ -110,35 +111,36 @@ Time BuildTrial::advance() {
   return step_ == Step::kEnding || step_ == Step::kStarting ? run_guest() : Time::max();
 }
 
-// The phase stays kServing if the server doesn't take the signal.
+void BuildTrial::begin_rehearsal(Rehearsal& rehearsal, Duration allowed) {
+  step_ = Step::kRehearsing;
+  ends_at_ = clocks_.now + allowed;
+  stamp_ns_ = service_clock_.stamp(clocks_.now);
+  environment_.resume_guest();
+  issue(0, rehearsal.first_order());
+}
+
 Time BuildTrial::rehearse() {
-  const wire::Consumed consumed = consumed_.value();
-  if (consumed.phase == wire::ServerPhase::kEnded) give_up("The signal would end the server.");
-  if (consumed.handles_fault != 0) give_up("The signal would crash the server.");
-  const Duration lasted(stamp_ns_ - first_stamp_ns_);
-  const bool is_exact = lasted < kRehearsalIsExactFor;
-  const bool is_out_of_time = clocks_.now >= began_at_ + kRehearsalIsExactFor;
-  const bool computes = consumed.runaway_threads != 0;
-  has_outlived_signal_ |= !is_exact && !computes;
-  if (computes && is_out_of_time && !has_outlived_signal_)
-    give_up("The server was still computing after 1 s, and may yet end: see `--unrehearsed`.");
-  if (consumed.phase != wire::ServerPhase::kEnding || lasted >= kRehearsalLasts || is_out_of_time ||
-      !failure_.empty()) {
-    if (consumed.not_listening != 0)
-      give_up("The signal would leave the server without a listener.");
+  const std::optional<Rehearsal::Input> input =
+      rehearsal().next(consumed_.value(), stamp_ns_, environment_.listening_port(),
+                       clocks_.now >= ends_at_ || !failure_.empty());
+  if (input) {
+    stamp_ns_ = input->stamp_ns;
+    if (input->brings_requests && !control_) rehearsed_requests_ = copy_waiting_requests();
+    issue(0, input->order, input->brings_requests ? rehearsed_requests_ : input->packets);
+  } else {
     step_ = Step::kParkingOld;
     issue(wire::Batch::kCut);
-    return Time::max();
   }
-  // A thread that computes needs its real time.
-  if (!computes || has_outlived_signal_) {
-    const Duration step = is_exact ? kLongestTick : lasted / kLaterStepIsOneIn;
-    const int64_t last_ns =
-        first_stamp_ns_ + (is_exact ? kRehearsalIsExactFor : kRehearsalLasts).count();
-    stamp_ns_ = std::max(stamp_ns_ + step.count(), std::min(consumed.next_timer_ns, last_ns));
-  }
-  issue(0);
   return Time::max();
+}
+
+// The guest is at the checkpoint again.
+void BuildTrial::judge_rehearsal() {
+  const Rehearsal& signalled = signalled_.value();
+  if (!failure_.empty()) return;
+  if (!control_ && signalled.needs_control())
+    return begin_rehearsal(control_.emplace(0, order_.release.id, service_), kLongestControl);
+  failure_ = signalled.harm_beyond(control_ ? &*control_ : nullptr);
 }
 
 Time BuildTrial::serve() {
@@ -186,7 +188,10 @@ void BuildTrial::on_record(Bytes record) {
   switch (Reader(record).take<wire::RecordKind>().value_or(wire::RecordKind::kBatch)) {
     case wire::RecordKind::kOutPacket:
       output = with_no_batches_ahead<wire::OutPacket>(record);
-      break;
+      if (!output || !signalled_) break;
+      if (const auto packet = wire::parse_packet(record.subspan(sizeof(wire::OutPacket))))
+        rehearsal().on_output(packet->segment);
+      return;
     case wire::RecordKind::kClosed:
       output = with_no_batches_ahead<wire::Closed>(record);
       break;
@@ -207,7 +212,10 @@ void BuildTrial::on_record(Bytes record) {
 }
 
 void BuildTrial::on_parked() {
-  if (order_.rehearsed_signal != 0) return roll_back();
+  if (signalled_) {
+    rehearsal().on_parked(environment_.legacy().exit_status);
+    return roll_back();
+  }
   if (runs_old()) {
     if (failure_.empty()) judge_legacy();
     if (!failure_.empty()) return roll_back();
@@ -247,6 +255,7 @@ void BuildTrial::on_work(const Work& work) {
   if (step_ == Step::kRollingBack) {
     step_ = work.state == Work::kDone ? Step::kRolledBack : Step::kGuestLost;
     if (work.state == Work::kFailed) failure_ += " " + work.failure;
+    if (step_ == Step::kRolledBack && signalled_) judge_rehearsal();
     return;
   }
   if (work.state == Work::kFailed) give_up(work.failure);

@@ -5,12 +5,14 @@
 // build is ready, and then a copy of some requests that are waiting. It ends with a parked guest:
 // the new build if that has outlived them, or else the old one as it was at the checkpoint.
 //
-// A signal is rehearsed in the same way, with no new build. That always ends at the checkpoint.
+// A signal is rehearsed in the same way, with no new build: see Rehearsal. That always ends at the
+// checkpoint.
 #pragma once
 
 #include "protocol/environment/environment.h"
 #include "protocol/lockstep/rewriter.h"
 #include "protocol/replica/input_queue.h"
+#include "protocol/replica/rehearsal.h"
 #include "protocol/replica/service_clock.h"
 #include "protocol/wire/guest_records.h"
 
@@ -47,7 +49,7 @@ class BuildTrial {
   // All must outlive it. `batch` is the checkpoint's.
   BuildTrial(Environment& environment, const Clocks& clocks, ServiceClock& service_clock,
              const DeployOrder& order, uint64_t batch, const InputQueue& waiting,
-             const lockstep::Rewriter& rewriter);
+             const lockstep::Rewriter& rewriter, wire::Ipv4Address service);
 
   // Says when to call again at the latest.
   Time advance();
@@ -71,7 +73,10 @@ class BuildTrial {
   void issue(uint8_t flags, std::optional<wire::Order> order = std::nullopt,
              const std::vector<Buffer>& packets = {});
   std::vector<Buffer> copy_waiting_requests() const;
+  void begin_rehearsal(Rehearsal& rehearsal, Duration allowed);
   Time rehearse();
+  void judge_rehearsal();
+  Rehearsal& rehearsal() { return control_ ? *control_ : signalled_.value(); }
   Time serve();
   Time run_guest();
   void on_parked();
@@ -87,13 +92,14 @@ class BuildTrial {
   const uint64_t batch_;
   const InputQueue& waiting_;
   const lockstep::Rewriter& rewriter_;
-  const Time began_at_ = clocks_.now;
-  const Time ends_at_ = began_at_ + order_.allowed_ms * 1ms;
-  Step step_ = order_.rehearsed_signal != 0 ? Step::kRehearsing : Step::kEnding;
+  const wire::Ipv4Address service_;
+  Time ends_at_ = clocks_.now + order_.allowed_ms * 1ms;
+  Step step_ = Step::kEnding;
   int64_t stamp_ns_ = service_clock_.stamp(clocks_.now);  // of the latest batch
-  const int64_t first_stamp_ns_ = stamp_ns_;
   Time serves_until_{};
-  bool has_outlived_signal_ = false;        // for the first second, and has been idle since
+  std::optional<Rehearsal> signalled_;
+  std::optional<Rehearsal> control_;
+  std::vector<Buffer> rehearsed_requests_;  // the same in both
   std::optional<wire::Consumed> consumed_;  // unless a batch is being run
   Time issued_at_{};
   Time awaited_since_{};  // by the awake clock

@@ -127,9 +127,9 @@ void Primary::begin_trial() {
       deploy_.order.rehearsed_signal != 0
           ? "Clients wait while a signal is rehearsed. The server will be rolled back."
           : "Clients wait while the old build ends and the new one starts.");
-  deploy_.trial = std::make_unique<BuildTrial>(replica_.environment, replica_.clocks,
-                                               replica_.service_clock, deploy_.order, deploy_.batch,
-                                               replica_.input_queue, guest_.rewriter());
+  deploy_.trial = std::make_unique<BuildTrial>(
+      replica_.environment, replica_.clocks, replica_.service_clock, deploy_.order, deploy_.batch,
+      replica_.input_queue, guest_.rewriter(), replica_.settings.service_address);
 }
 
 Time Primary::keep_trial() {
