@@ -10,7 +10,7 @@
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/settings.h"
 #include "io/disk/open_files.h"
-#include "io/etcd/etcd_access.h"
+#include "io/etcd/etcd_expiry.h"
 #include "io/launch/program.h"
 #include "io/launch/runtime_interface.h"
 #include "io/link/tls_context.h"
@@ -38,6 +38,17 @@ void check_link(const config::Link& link, Warnings& warnings) {
     warnings.push_back(
         fmt::format("Anyone can read {}, and with it join and see card data.", link.key.string()));
   }
+}
+
+void check_etcds_files(const config::Arbiter& arbiter, Warnings& warnings) {
+  const std::optional<io::Expiry> expiry = io::first_expiry(io::EtcdAccess(arbiter));
+  if (!expiry || expiry->left > io::kWarnOfExpiry) return;
+  if (expiry->left <= 0s)
+    throw Error("arbiter.certificate or arbiter.authority has expired. Renew it.");
+  warnings.push_back(
+      fmt::format("arbiter.certificate or arbiter.authority expires in under {} days, and then "
+                  "this machine can't reach etcd.",
+                  io::kWarnOfExpiry.count()));
 }
 
 // Only the service is given its credentials.
@@ -144,7 +155,7 @@ bool check_joining(const config::Config& config, const std::vector<config::Confi
 bool check_all(const Target& target, bool must_join, Warnings& warnings) {
   config::Config config = target.load();
   check_link(config.link, warnings);
-  const io::EtcdAccess readable(config.arbiter);
+  check_etcds_files(config.arbiter, warnings);
   const std::optional<config::StorageKey> key = check_key(config.storage, warnings);
   std::vector<config::Config> services;
   if (config.in_fleet()) {

@@ -8,6 +8,7 @@ abreast_library(net
   SOURCES
     etcd/etcd.cc
     etcd/etcd_access.cc
+    etcd/etcd_expiry.cc
     etcd/etcd_messages.cc
     etcd/etcd_worker.cc
     etcd/http_client.cc

@@ -84,7 +84,7 @@ class LinkCertificates(UpkeepTest):
             certificate.write_text(good)
             lab.wait_for("the advice to end", lambda now: "stay in use" not in advice_of(now, "a"))
 
-    def issue(self, lab, machine, seconds):
+    def issue(self, lab, machine, seconds, name=None):
         file = lab.layout.file
         Path(file("index")).write_text("")
         Path(file("ca.cnf")).write_text(AUTHORITY)
@@ -93,7 +93,7 @@ class LinkCertificates(UpkeepTest):
         signing = "ca -batch -notext -config ca.cnf -name own -cert ca.pem -keyfile ca.key -in request -out new.pem"
         for words in request, [*signing.split(), "-enddate", end]:
             subprocess.run(["openssl", *words], cwd=file(""), check=True, capture_output=True)
-        os.replace(file("new.pem"), file(f"{machine}.pem"))
+        os.replace(file("new.pem"), file(name or f"{machine}.pem"))
 
     def test_the_status_tells_of_each_machines_expiry_until_it_is_renewed(self):
         lab = self.start_lab(spares=1)
@@ -110,6 +110,18 @@ class LinkCertificates(UpkeepTest):
         self.assertEqual(lab.wait_warm()["epoch"], before["epoch"])
         self.issue(lab, primary, 6)
         lab.wait_for("an obstacle", lambda now: now["obstacle"] == "certificate_expired", 20)
+
+    def test_and_of_a_certificate_that_is_only_for_etcd(self):
+        lab = self.start_lab(arbiter_tls=True)
+        self.issue(lab, "b", 86400, "for-etcd.pem")
+        change_settings(lab, "b", "arbiter", certificate=lab.layout.file("for-etcd.pem"))
+        self.assertIn("arbiter.authority expires in under", lab.output_of("b", "check"))
+        self.issue(lab, "b", 6, "for-etcd.pem")
+        lab.wait_for("an obstacle", lambda now: now["obstacle"] == "certificate_expired", 20)
+        self.wait_for_advice(lab, "b", "for etcd or its authority has expired")
+        self.assertIn("has expired", lab.abreast("b", "check").stderr)
+        self.issue(lab, "b", 86400, "for-etcd.pem")
+        lab.wait_protected()
 
 
 class StorageKey(UpkeepTest):

@@ -7,6 +7,7 @@
 #include "config/text_file.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/signs_of_life.h"
+#include "io/etcd/etcd_expiry.h"
 #include "protocol/fleet/overview.h"
 
 namespace abreast::daemon {
@@ -24,12 +25,6 @@ constexpr Duration kPauseAtNewEndpoints = 2s;
 constexpr Duration kRenewNoticeEvery = 2s;  // that etcd may be built anew once more
 // Parts of a certificate's life. One that lasts only days is renewed by a program, before then.
 constexpr int kNoticeIsOneIn = 5;
-constexpr const char* kExpiresSoon =
-    "The link's certificate or its authority expires soon, and then this machine can't pair. Renew "
-    "it.";
-constexpr const char* kHasExpired =
-    "The link's certificate or its authority has expired, so this machine can't pair. Renew it, or "
-    "set the machine's clock right.";
 
 // The other sources can't change while the process runs, or are too costly to ask so often. A pipe
 // gives its key only once.
@@ -92,19 +87,40 @@ std::vector<std::string> Upkeep::look(const std::stop_token& stop) {
   attempt("The link's earlier certificates", [&] { renew_link(latest_.link); });
   attempt("The earlier settings for etcd", [&] { renew_etcd(latest_.arbiter, stop); });
   attempt("The store and its earlier key", [&] { check_storage_key(latest_.storage); });
-  if (auto sentence = watch_expiry()) found.push_back(std::move(*sentence));
+  std::ranges::move(watch_expiry(), std::back_inserter(found));
   return found;
 }
 
-// Links that are up stay up, so nothing else would show it before a machine had to join.
-std::optional<std::string> Upkeep::watch_expiry() {
-  if (!link_context_) return std::nullopt;
-  const bool has_expired = !link_context_->is_valid_in(0s);
-  if (!certificate_has_expired_.exchange(has_expired) && has_expired) spdlog::warn(kHasExpired);
-  if (has_expired) return kHasExpired;
-  const auto notice =
-      std::min<std::chrono::seconds>(io::kWarnOfExpiry, link_context_->lifetime() / kNoticeIsOneIn);
-  return link_context_->is_valid_in(notice) ? std::nullopt : std::optional(kExpiresSoon);
+// Connections that are up stay up, so nothing else would show it before a failure.
+std::vector<std::string> Upkeep::watch_expiry() {
+  std::vector<std::string> advice;
+  bool has_expired = false;
+  const auto watch = [&](std::string_view what, std::string_view loss,
+                         std::chrono::seconds lifetime, const auto& is_valid_in) {
+    if (!is_valid_in(0s)) {
+      has_expired = true;
+      advice.push_back(
+          fmt::format("{} or its authority has expired, so this machine can't {}. Renew "
+                      "it, or set the machine's clock right.",
+                      what, loss));
+      if (!certificate_has_expired_) spdlog::warn(advice.back());
+    } else if (!is_valid_in(
+                   std::min<std::chrono::seconds>(io::kWarnOfExpiry, lifetime / kNoticeIsOneIn))) {
+      advice.push_back(
+          fmt::format("{} or its authority expires soon, and then this machine can't {}. Renew it.",
+                      what, loss));
+    }
+  };
+  if (link_context_) {
+    watch("The link's certificate", "pair", link_context_->lifetime(),
+          [&](std::chrono::seconds wait) { return link_context_->is_valid_in(wait); });
+  }
+  if (const std::optional<io::Expiry> expiry = io::first_expiry(in_use_.etcd)) {
+    watch("The certificate for etcd", "connect to etcd again", expiry->lifetime,
+          [&](std::chrono::seconds wait) { return expiry->left > wait; });
+  }
+  certificate_has_expired_ = has_expired;
+  return advice;
 }
 
 void Upkeep::check_storage_key(const config::Storage& storage) const {

@@ -46,7 +46,7 @@ class Upkeep {
 
   void run(const std::stop_token& stop);
   std::vector<std::string> look(const std::stop_token& stop);
-  std::optional<std::string> watch_expiry();
+  std::vector<std::string> watch_expiry();
   // These throw Error.
   void check_storage_key(const config::Storage& storage) const;
   void renew_link(const config::Link& link);

@@ -79,8 +79,8 @@ inline constexpr std::array<ObstacleWords, 17> kObstacleWords = {{
      "One replica has no storage, so after the other's loss no answer could leave until that was "
      "back. Give both machines the same storage.mode."},
     {"certificate_expired",
-     "A replica's certificate for the link has expired, so no machine could join that replica "
-     "after a failure. Renew it."},
+     "A replica's certificate for the link or for etcd has expired, so it could make no new "
+     "connection after a failure. Renew it."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {
