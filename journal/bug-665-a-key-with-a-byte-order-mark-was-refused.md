@@ -6,6 +6,6 @@
 
 **Cause.** The mark was read as text.
 
-**Fix.** It is dropped from every text file, also a password.
+**Fix.** It is dropped from every text file, also a password. The output of `storage.key_command` was missed at first, and loses it too.
 
 **Test.** `MayFollowAByteOrderMark`, in [storage_key_test.cc](../src/config/storage_key_test.cc).

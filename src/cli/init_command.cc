@@ -56,10 +56,23 @@ std::string default_gateway(const std::string& interface) {
   return {};
 }
 
+// Of the machines that earlier runs have written.
+std::vector<config::Config> earlier_configs(const Path& top) {
+  std::vector<config::Config> configs;
+  if (!exists(top)) return configs;
+  for (const Path& folder : std::filesystem::directory_iterator(top)) {
+    if (const Path file = folder / "abreast.toml"; exists(file))
+      configs.push_back(config::load_config(file));
+  }
+  return configs;
+}
+
 // The text of each machine's file, by its name. Every mistake is found before anything is written.
 std::map<std::string, std::string> make_configs(const Arguments& arguments) {
   std::map<std::string, std::string> texts;
   std::set<std::string> addresses;
+  for (const config::Config& earlier : earlier_configs(arguments.folder))
+    addresses.insert(earlier.link.address.text());
   Blanks blanks = arguments.blanks;
   if (blanks.gateway.empty() && blanks.routers.empty())
     blanks.gateway = default_gateway(blanks.interface);
@@ -71,12 +84,15 @@ std::map<std::string, std::string> make_configs(const Arguments& arguments) {
     if (address.find(':') == std::string::npos) address += kLinkPort;
     std::string text = first_config(blanks, name, address);
     Path folder = Path(arguments.folder) / name;
-    config::parse_config({text, folder / "abreast.toml"});
-    if (!texts.emplace(name, text).second || !addresses.insert(address).second) {
-      throw Error("Each machine needs a name and an address of its own.");
-    }
+    const config::Config config = config::parse_config({text, folder / "abreast.toml"});
     if (exists(symlink_status(folder))) {
       throw Error(fmt::format("{} exists already, so nothing was written.", folder.string()));
+    }
+    if (!texts.emplace(name, text).second) throw Error("Each machine needs a name of its own.");
+    if (!addresses.insert(config.link.address.text()).second) {
+      throw Error(fmt::format(
+          "Another machine has the address {}. If that one is gone, remove its folder from {}.",
+          address, arguments.folder));
     }
   }
   return texts;
@@ -88,25 +104,30 @@ Identity find_or_make_authority(const Arguments& arguments) {
     return {config::read_text_file(folder / "ca.pem", "the authority"),
             config::read_text_file(folder / "ca.key", "the authority's key")};
   }
+  if (!earlier_configs(folder).empty()) {
+    throw Error(
+        fmt::format("A new machine needs the others' authority, so put it back as {} and {}.",
+                    (folder / "ca.pem").string(), (folder / "ca.key").string()));
+  }
   Identity authority = make_authority(arguments.blanks.service, arguments.days);
   write_new(folder / "ca.key", authority.key, kSecret);
   write_new(folder / "ca.pem", authority.certificate, kSecret);  // passes are made from it
   return authority;
 }
 
-// Of the machines that earlier runs have written.
-bool any_machine_stores(const Path& top) {
-  return std::ranges::any_of(std::filesystem::directory_iterator(top), [](const Path& folder) {
-    const Path file = folder / "abreast.toml";
-    return exists(file) && config::load_config(file).storage.is_on();
-  });
+// The fullest that any earlier machine has.
+config::StorageMode earlier_storage(const Path& top) {
+  config::StorageMode mode = config::StorageMode::kNone;
+  for (const config::Config& earlier : earlier_configs(top))
+    mode = std::max(mode, earlier.storage.mode);
+  return mode;
 }
 
 std::string find_or_make_storage_key(const Path& top) {
   config::Storage storage;
   storage.key_file = top / kStorageKeyFile;
   if (!exists(storage.key_file)) {
-    if (any_machine_stores(top)) {
+    if (earlier_storage(top) != config::StorageMode::kNone) {
       throw Error(fmt::format("A new machine needs the others' storage key, so put it back as {}.",
                               storage.key_file.string()));
     }
@@ -212,10 +233,12 @@ void add_init_command(CLI::App& app) {
     // Short timeouts gain nothing unless the backup hears. A flat network may hold strangers.
     Blanks& given = arguments->blanks;
     if (both_hear->count() == 0) given.both_hear = !given.routers.empty() && given.timing == "fast";
-    // A machine that is added stores if the earlier ones do.
+    // A machine that is added stores as the earlier ones do.
     if (const Path top = arguments->folder; storage->count() == 0 && exists(top / "ca.pem")) {
-      const bool others_store = exists(top / kStorageKeyFile) || any_machine_stores(top);
-      given.storage = others_store ? "checkpoint" : "none";
+      const config::StorageMode others = earlier_storage(top);
+      if (others == config::StorageMode::kLog) given.storage = "log";
+      if (others == config::StorageMode::kNone && !exists(top / kStorageKeyFile))
+        given.storage = "none";
     }
     init(*arguments);
   });

@@ -19,9 +19,11 @@ struct Options {
 constexpr Duration kPairSettlesWithin = 10s;
 constexpr Duration kTryAgainAfter = 200ms;
 
-// It goes on listening, and drops each client that it accepts, so no rehearsal shows that.
+// A rehearsal finds that out too, but not with a runtime of 0.1.0. In a fleet the machine's file
+// need name no program.
 void refuse_to_reload_nginx(const config::Config& config, const admin::SignalOrder& order) {
   const nlohmann::json release = ask(config, "status").at("release");
+  if (!release.contains("program") && config.guest.command.empty()) return;
   const config::Path program = release.contains("program")
                                    ? release.at("program").get<std::string>()
                                    : config.guest.command.front();

@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/restart_order.h"
 #include "daemon/loop/stop_order.h"
 
 namespace abreast::cli {
@@ -43,23 +44,25 @@ bool nothing_runs(const config::Config& config) {
 }
 
 // Gives those of the record's replicas, and of the machines that took the order, that may live on.
+// A machine may have taken the order of another such command, before this one's or after.
 std::set<std::string> wait_until_ended(const config::Config& config,
                                        const replica::Record& record) {
-  const std::string order = daemon::order_stop(config, record);
+  auto earlier = daemon::stop_confirmations(config);
+  daemon::order_stop(config, record);
   std::set<std::string> left = replicas_of(record);
   std::set<std::string> ended;
   for (const Time began = Clock::now();
        Clock::now() < began + (left.empty() ? kLeastWait : kMostWait);) {
     std::this_thread::sleep_for(kLookEvery);
-    for (const auto& [name, address] : daemon::machines_stopping(config, order)) {
-      if (ended.contains(name)) continue;
+    for (const auto& [name, confirmation] : daemon::stop_confirmations(config)) {
+      if (ended.contains(name) || confirmation == earlier[name]) continue;
       left.insert(name);
-      if (daemon::ask_machine(config, address)) continue;
+      if (daemon::ask_machine(config, confirmation.address)) continue;
       left.erase(name);
       ended.insert(name);
       say(name + " has stopped.");
     }
-    if (ended.empty() && Clock::now() > began + 2 * kLeastWait && nothing_runs(config)) return {};
+    if (Clock::now() > began + 2 * kLeastWait && nothing_runs(config)) return {};
   }
   return left;
 }
@@ -83,9 +86,13 @@ void stop(const Target& target, bool confirmed) {
                     fmt::join(left, " and ")));
   }
   std::vector<std::string> disks;
-  for (const replica::Disk& disk : stored_record(config).disks) disks.push_back(disk.machine);
-  say(fmt::format("The service is saved on {}. It carries on when `abreast run` starts there.",
-                  fmt::join(disks, " and ")));
+  const replica::Record last = stored_record(config);
+  for (const replica::Disk& disk : last.disks) disks.push_back(disk.machine);
+  say(fmt::format("The service is saved on {}. {} when `abreast run` starts there.",
+                  fmt::join(disks, " and "),
+                  daemon::restart_is_ordered(config, last)
+                      ? "An order to restart stands, so the server starts anew on its files"
+                      : "It carries on"));
 }
 
 }  // namespace

@@ -106,6 +106,7 @@ std::string output_of(const std::vector<std::string>& command, Duration timeout)
   }
   std::string text(kMaxOutputBytes, '\0');
   text.resize(std::max<ssize_t>(read(source.get(), text.data(), text.size()), 0));
+  drop_byte_order_mark(text);
   return text;
 }
 

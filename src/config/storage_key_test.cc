@@ -54,6 +54,7 @@ TEST_F(StorageKeys, ComeFromAFileACredentialOrACommand) {
 
 TEST_F(StorageKeys, MayFollowAByteOrderMark) {
   EXPECT_THAT(load_storage_key(in_file("\xEF\xBB\xBF" + sevens_)).bytes, Each(0x77));
+  EXPECT_THAT(load_storage_key(from_shell("echo \xEF\xBB\xBF" + sevens_)).bytes, Each(0x77));
 }
 
 TEST_F(StorageKeys, AnythingButAWholeKeyIsRefusedAndNotQuoted) {

@@ -7,6 +7,11 @@
 
 namespace abreast::config {
 
+void drop_byte_order_mark(std::string& text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+}
+
 std::string read_text_file(const std::filesystem::path& file, const std::string& description) {
   constexpr size_t kMaxFileBytes = 1 << 20;
   std::string action = "read " + description + " " + file.string();
@@ -17,8 +22,7 @@ std::string read_text_file(const std::filesystem::path& file, const std::string&
     text.append(chunk, count);
     if (text.size() > kMaxFileBytes) throw Error("Cannot " + action + ": it is over 1 MiB.");
   }
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  drop_byte_order_mark(text);
   return text;
 }
 

@@ -89,6 +89,19 @@ class Files(CommandTest):
             self.assert_says(self.init("b", options=options), 1, "put it back")
         self.assertEqual(self.contents(), before)
 
+    def test_a_machine_that_is_added_has_its_own_address_and_the_others_authority_and_storage(self):
+        self.assert_says(self.init("a", options=["--storage", "log"]), 0, "on a")
+        before = self.contents()
+        self.assert_says(self.init(options=["--machine", f"b={address('a', LINK)}"]), 1, "Another machine has")
+        self.assertEqual(self.contents(), before)
+        self.assert_says(self.init("b"), 0, "on b")
+        self.assertEqual(tomllib.loads((self.out / "b/abreast.toml").read_text())["storage"]["mode"], "log")
+        for file in self.out.glob("ca.*"):
+            file.unlink()
+        before = self.contents()
+        self.assert_says(self.init("c"), 1, "others' authority")
+        self.assertEqual(self.contents(), before)
+
     def test_init_without_storage_makes_no_key_and_says_what_that_risks(self):
         self.assert_says(self.init("a", options=["--storage", "none"]), 0, "Storage is off")
         self.assert_says(self.init("b"), 0, "Storage is off")

@@ -11,6 +11,8 @@ from pathlib import Path
 
 from lab import arbiter, processes
 from lab.fleet import SMALL_PAIRS, changed_pairs, loads
+from lab.layout import built
+from lab.machines import write_toml
 from lab.single_faults import LASTING_S, wait_steady
 from lab.state import State
 from support import SystemTest
@@ -247,6 +249,16 @@ class ChangedFiles(FleetTest):
         lab.fault("pause backup")
         lab.wait_new_epoch(first)
         self.assert_newcomer_has_the_change(lab, first["backup"], lambda: lab.fault("resume"))
+
+    def test_a_signal_needs_no_program_in_the_machines_file(self):
+        lab = self.start_lab(pairs=1, spares=0)
+        primary = lab.status()["primary"]
+        path = lab.layout.configuration(primary)
+        settings = tomllib.loads(Path(path).read_text())
+        service = tomllib.loads(self.service_file(lab).read_text())
+        write_toml(self.service_file(lab), service | {"guest": settings.pop("guest")})
+        write_toml(path, settings)
+        self.assertIn("doesn't handle SIGHUP", lab.run_on(primary, [built("abreast"), "signal", "HUP", path]).stderr)
 
     def test_a_reload_of_limits_reads_the_services_file(self):
         lab = self.start_lab(pairs=1, spares=0)

@@ -8,6 +8,7 @@ import tempfile
 import time
 import tomllib
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
@@ -21,6 +22,7 @@ from support.faults import FaultTest
 from support.obliging import ask
 from test_redis import Connection
 from test_security_secrets import CARD_NUMBER
+from test_upkeep import change_settings
 
 SERVES_WITHIN_S, PROTECTED_WITHIN_S = 15, 30
 # Longer than a machine waits for the others before it claims the service from its disk.
@@ -216,6 +218,38 @@ class Stopping(PowerCutTest):
         lab.fault("rollback arbiter")
         wait_steady(lab, PROTECTED_WITHIN_S)
         self.assertEqual((count(), lab.log("a").count("An operator stops")), (2, 1))
+
+    def test_two_stops_succeed_though_the_machines_take_different_orders(self):
+        lab = self.start_lab(spares=1)
+        spare = next(name for name, each in lab.wait_warm(30)["machines"].items() if each["role"] == "spare")
+        lab.fault(f"pause {spare}")
+        with ThreadPoolExecutor() as pool:
+            replicas = set("abc") - {spare}
+            stops = [pool.submit(lab.abreast, min(replicas), "stop", "--yes")]
+            lab.wait_for("the first order", lambda _: all("An operator stops" in lab.log(each) for each in replicas))
+            stops.append(pool.submit(lab.abreast, max(replicas), "stop", "--yes"))
+            time.sleep(2)
+            lab.fault("resume")
+            for stop in stops:
+                self.assert_succeeds(stop.result())
+
+    def test_it_says_so_if_an_order_to_restart_stands(self):
+        lab, count = self.start_counter()
+        self.assertIn("It carries on", lab.output_of("a", "stop", "--yes"))
+        self.assertIn("the order stands", lab.abreast("a", "restart", "--yes", "--timeout", "1").stderr)
+        self.assertIn("An order to restart stands", lab.output_of("a", "stop", "--yes"))
+
+    def test_a_machine_that_was_renamed_meanwhile_is_asked_to_take_its_name_back(self):
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        lab.output_of("a", "stop", "--yes")
+        change_settings(lab, "b", "machine", name="renamed")
+        lab.fault("restart")
+        lab.wait_for("the advice", lambda _: "If renamed is b under a new name" in lab.log("a"), 20)
+        lab.fault("kill b")
+        change_settings(lab, "b", "machine", name="b")
+        lab.restart(PROTECTED_WITHIN_S)
+        self.assertEqual(count(), 2)
 
     def test_without_etcd_nothing_is_stopped(self):
         lab, count = self.start_counter()

@@ -17,6 +17,11 @@ constexpr uint64_t kReadId = UINT64_MAX - 2;  // below those of stop_order.cc
 // Beside the record, as the order to stop is.
 std::string order_key(const config::Config& config) { return record_key(config) + "  restart"; }
 
+std::optional<replica::RestartOrder> take_order(std::istream& words) {
+  replica::RestartOrder order;
+  return words >> order.lineage >> order.restarts ? std::optional(order) : std::nullopt;
+}
+
 }  // namespace
 
 Time RestartWatch::advance(Time now) {
@@ -51,16 +56,15 @@ bool RestartWatch::on_reply(uint64_t id, const io::EtcdReply& reply, replica::No
   if (reply.outcome == io::EtcdReply::Outcome::kUnknown) return true;
   node_ = &node;
   std::istringstream words(reply.value.value_or(""));
-  replica::RestartOrder order;
-  order_ = words >> order.lineage >> order.restarts ? std::optional(order) : std::nullopt;
+  order_ = take_order(words);
   const replica::Record* record = node.record();
   is_as_configured_ = false;
-  if (std::string word; words >> word && word == kAsConfigured) {
+  if (std::string word; order_ && words >> word && word == kAsConfigured) {
     const auto latest = node.status().record;
-    is_as_configured_ = !latest || order.applies_to(*latest);
+    is_as_configured_ = !latest || order_->applies_to(*latest);
   }
   if (quiet_until_) return true;
-  if (!order_ || record == nullptr || !order.applies_to(*record)) {
+  if (!order_ || record == nullptr || !order_->applies_to(*record)) {
     node.on_restart_order(order_);
   } else if (!replica_without_disk(*record)) {
     quiet_until_ = Clock::now() + kQuietFor;
@@ -80,6 +84,12 @@ void order_restart(const config::Config& config, const replica::Record& record,
                   .kind = io::EtcdRequest::Kind::kOverwrite,
                   .new_value = fmt::format("{} {} {}", record.lineage, record.restarts,
                                            as_configured ? kAsConfigured : "")});
+}
+
+bool restart_is_ordered(const config::Config& config, const replica::Record& record) {
+  std::istringstream words(insist(config, {.key = order_key(config)}).value.value_or(""));
+  const std::optional<replica::RestartOrder> order = take_order(words);
+  return order && order->applies_to(record);
 }
 
 void withdraw_restart(const config::Config& config) {

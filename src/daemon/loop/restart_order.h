@@ -42,8 +42,9 @@ class RestartWatch {
 // Such a one keeps its guest, which may be the last copy. It would take over, so none obeys.
 std::optional<replica::Member> replica_without_disk(const replica::Record& record);
 
-// The operator's side. Both throw Error if etcd can't be reached.
+// The operator's side. These throw Error if etcd can't be reached.
 void order_restart(const config::Config& config, const replica::Record& record, bool as_configured);
+bool restart_is_ordered(const config::Config& config, const replica::Record& record);
 void withdraw_restart(const config::Config& config);
 
 }  // namespace abreast::daemon

@@ -72,21 +72,22 @@ bool StopWatch::on_reply(uint64_t id, const io::EtcdReply& reply, const replica:
   return true;
 }
 
-std::string order_stop(const config::Config& config, const replica::Record& record) {
-  std::string order = fmt::format("{} {} {}", record.lineage, record.epoch, random_number());
-  insist(config, {.key = order_key(config), .kind = Kind::kOverwrite, .new_value = order});
-  return order;
+void order_stop(const config::Config& config, const replica::Record& record) {
+  insist(config,
+         {.key = order_key(config),
+          .kind = Kind::kOverwrite,
+          .new_value = fmt::format("{} {} {}", record.lineage, record.epoch, random_number())});
 }
 
-std::map<std::string, std::string> machines_stopping(const config::Config& config,
-                                                     const std::string& order) {
+std::map<std::string, StopConfirmation> stop_confirmations(const config::Config& config) {
   const std::string key = order_key(config);
-  std::map<std::string, std::string> addresses;
+  std::map<std::string, StopConfirmation> confirmations;
   for (const auto& [name, text] : insist(config, {key, Kind::kReadAround}).listing) {
-    if (name != key && text.starts_with(order + " "))
-      addresses[name.substr(key.size() + 1)] = text.substr(order.size() + 1);
+    const size_t gap = text.rfind(' ');
+    if (name != key && gap != std::string::npos)
+      confirmations[name.substr(key.size() + 1)] = {text.substr(0, gap), text.substr(gap + 1)};
   }
-  return addresses;
+  return confirmations;
 }
 
 }  // namespace abreast::daemon

@@ -50,11 +50,16 @@ class StopWatch {
 
 // The operator's side. These throw Error if etcd can't be reached.
 
-// Gives the order's text. It is void for a machine that reads it late, in an epoch after
-// `record`'s.
-std::string order_stop(const config::Config& config, const replica::Record& record);
-// The link addresses of the machines that have taken that order, by their names.
-std::map<std::string, std::string> machines_stopping(const config::Config& config,
-                                                     const std::string& order);
+// The order is void for a machine that reads it late, in an epoch after `record`'s.
+void order_stop(const config::Config& config, const replica::Record& record);
+
+struct StopConfirmation {
+  std::string order;
+  std::string address;  // of the machine's link
+
+  bool operator==(const StopConfirmation&) const = default;
+};
+// The last that each machine has written, however long ago, by its name.
+std::map<std::string, StopConfirmation> stop_confirmations(const config::Config& config);
 
 }  // namespace abreast::daemon
