@@ -10,7 +10,7 @@
 
 At first a server that slept for over a second before it ended was not found out. The rehearsal now goes on to two minutes, in about 40 growing steps, which outlasts the 90 s that systemd gives a server to end. A soft stop, which ends the server only once its clients have left, shows by its closed listener.
 
-A handler may also only set a flag, which the server reads when it next has work. So after the first second the rehearsal brings a made-up client, and copies of the requests that wait, as a deploy's trial does. The price is that the server may log those twice.
+A handler may also only set a flag, which the server reads when it next has work. So after the first second the rehearsal brings a made-up client, and copies of the requests that wait, as a deploy's trial does. The price is that the server may log those twice, and about 20 more batches. For a server that computes for 50 ms each second, clients' longest wait rose from 0.32 s to 0.50 and 0.78, on crowded cores.
 
 A runtime of 0.1.0 knows no rehearsal, and ignored the order. It is now given the real signal inside the trial, for one second. If the server ends, so does the process, and the backup takes over from the checkpoint before the signal. That costs a failover, where it cost the memory.
 
@@ -18,3 +18,4 @@ A runtime of 0.1.0 knows no rehearsal, and ignored the order. It is now given th
 An idle service has no request to try. One can't be made up, since Abreast doesn't know the protocol, and an old one would not be the next. Waiting for one fails as it does for [a deploy](bug-641-a-build-that-died-of-its-first-request-was-kept.md).
 
 **Tests.** `test_a_signal_that_would_soon_end_the_server_is_refused` and those that follow it, in [test_signal.py](../tests/system/test_signal.py). `test_one_that_an_idle_server_heeds_only_at_its_next_request_is_refused` is expected to fail.
+The old runtime's is in [previous_release.py](../tests/system/previous_release.py), which needs that release's build.

@@ -12,6 +12,7 @@ from support import obliging
 from support.obliging import ask
 from test_deploy import PATIENT, storing
 from test_input_log import COUNTER, SELDOM, UNREAD_CODE, InputLogTest
+from test_signal import reload
 
 
 def install(lab, program):
@@ -69,3 +70,17 @@ class PreviousRelease(InputLogTest):
             lab.command("abreast", "primary", command, "--yes")
             self.assertEqual(count(), "NameError")
             wait_steady(lab, 30)
+
+    def test_a_signal_that_ends_a_server_on_its_runtime_costs_no_state(self):
+        lab = self.start_lab(guest=obliging.COMMAND, storage=None, unstarted=True)
+        install(lab, str(Path(os.environ["PREVIOUS_BUILD"], "abreast").resolve()))
+        lab.restart(30)
+        client = self.connect(lab, timeout_s=30)
+        handle = "__import__('signal').signal(1, lambda *_: os._exit(1) if heard else heard.append(1))"
+        self.assertEqual(ask(client, f"[heard := [], {handle}][0]"), [])
+        self.cut_power(lab, lambda: install(lab, built("abreast")))
+        for words in "has been given", "was not given":
+            wait_steady(lab, 30)
+            result = reload(lab)
+            self.assertIn(words, result.stdout + result.stderr)
+            self.assertEqual(ask(client, "heard"), [1])
