@@ -163,6 +163,10 @@ TEST(Scripted, AFounderThatNeverHeardOfItsClaimMayStartAgain) {
   expect_to_pass("founding_forgotten");
 }
 
+TEST(Scripted, NoAnswerOfADeploysTrialLeavesAfterARevival) {
+  expect_to_pass("revival_after_trial");
+}
+
 TEST(Scripted, ALoneDeployOnAFailingDiskEnds) { expect_to_pass("deploy_on_failing_disk"); }
 
 TEST(Scripted, APrimaryGoesOnAfterItsJoinerHasLostItsDisk) { expect_to_pass("joiners_disk_wiped"); }

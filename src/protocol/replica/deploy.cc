@@ -4,6 +4,16 @@
 
 namespace abreast::replica {
 
+void Deploy::keep_only_ends_of_connections() {
+  std::erase_if(output, [](const Buffer& record) {
+    Reader reader(record);
+    if (record.front() != static_cast<uint8_t>(wire::RecordKind::kOutPacket)) return false;
+    reader.take<wire::OutPacket>();
+    const std::optional<wire::Packet> packet = wire::parse_packet(reader.rest());
+    return !packet || !packet->segment.has(wire::kRst);
+  });
+}
+
 void ReleaseFollower::want(const Fingerprint& theirs, const std::string& source) {
   if (wanted_ && wanted_->release == theirs.release && wanted_->hashes == theirs.hashes &&
       (progress().state == Work::kDone ||

@@ -36,6 +36,9 @@ struct DeployReport {
 };
 
 struct Deploy : DeployReport {
+  // Of `output`, for a revival: nothing else that the guest has said before may leave.
+  void keep_only_ends_of_connections();
+
   uint64_t epoch = 0;
   bool has_backup = false;
   uint64_t batch = 0;       // the old build's last

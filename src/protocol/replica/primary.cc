@@ -38,6 +38,7 @@ Primary::Primary(Replica& replica)
     replica.environment.random_bytes(replica.secret);
     replica.environment.seed_guest();
     owed_batch_ = wire::Batch::kRevived;
+    deploy_.keep_only_ends_of_connections();
   }
   if (std::exchange(replica.took_over_from_stuck_guest, false))
     runaway_guard_.expect_long_request();
