@@ -120,9 +120,10 @@ void BuildTrial::begin_rehearsal(Rehearsal& rehearsal, Duration allowed) {
 }
 
 Time BuildTrial::rehearse() {
+  const bool must_end = clocks_.now >= ends_at_ || !failure_.empty() ||
+                        (control_ && control_->has_outlived(signalled_.value()));
   const std::optional<Rehearsal::Input> input =
-      rehearsal().next(consumed_.value(), stamp_ns_, environment_.listening_port(),
-                       clocks_.now >= ends_at_ || !failure_.empty());
+      rehearsal().next(consumed_.value(), stamp_ns_, environment_.listening_port(), must_end);
   if (input) {
     stamp_ns_ = input->stamp_ns;
     if (input->brings_requests && !control_) rehearsed_requests_ = copy_waiting_requests();

@@ -22,7 +22,7 @@ constexpr wire::Incarnation kClientsName = wire::kDialled - 1;
 }  // namespace
 
 std::optional<Rehearsal::Input> Rehearsal::next(const wire::Consumed& consumed, int64_t stamp_ns,
-                                                uint16_t port, bool is_out_of_time) {
+                                                uint16_t port, bool must_end) {
   const bool is_first = !first_stamp_ns_;
   if (is_first) first_stamp_ns_ = stamp_ns;
   const Duration lasted(stamp_ns - first_stamp_ns_.value());
@@ -40,8 +40,7 @@ std::optional<Rehearsal::Input> Rehearsal::next(const wire::Consumed& consumed, 
   // The server doesn't take the signal, or its runtime is of 0.1.0 and takes only a real one. Its
   // end would then cost a failover, so it is given no other reason to end.
   const bool is_for_real = consumed.phase == ServerPhase::kServing;
-  if (is_out_of_time || (is_for_real ? has_outlived_signal_ : lasted >= kLasts))
-    return std::nullopt;
+  if (must_end || (is_for_real ? has_outlived_signal_ : lasted >= kLasts)) return std::nullopt;
 
   Input input{.stamp_ns = stamp_ns};
   if (is_for_real && is_first)
@@ -105,8 +104,7 @@ std::string Rehearsal::harm_beyond(const Rehearsal* control) const {
   if (still_computes_ && !ended_after_)
     return "The server was still computing after 1 s, and may yet end: see `--unrehearsed`.";
   const bool ends_anyway = ended_after_ && control != nullptr && control->ended_after_ &&
-                           control->alive_after_ <= *ended_after_ &&
-                           control->exit_status_ == exit_status_ &&
+                           !control->has_outlived(*this) && control->exit_status_ == exit_status_ &&
                            control->has_crashed_ == has_crashed_;
   if (ended_after_ && !ends_anyway)
     return has_crashed_ ? "The signal would crash the server." : "The signal would end the server.";

@@ -34,11 +34,15 @@ class Rehearsal {
   // Takes the end of the batch with that stamp, and gives the next, or nothing if the run is over.
   // `port` is one on which the server listens, or 0.
   std::optional<Input> next(const wire::Consumed& consumed, int64_t stamp_ns, uint16_t port,
-                            bool is_out_of_time);
+                            bool must_end);
   void on_parked(int32_t exit_status) { exit_status_ = exit_status; }
 
   // The server has come to some harm, which it may have come to without the signal too.
   bool needs_control() const { return ended_after_ || is_deaf_ || has_dropped_client_; }
+  // Of a control, which then need go no further.
+  bool has_outlived(const Rehearsal& signalled) const {
+    return signalled.ended_after_ && alive_after_ > *signalled.ended_after_;
+  }
   // A sentence, or nothing if the signal has done no harm. `control` may be null.
   std::string harm_beyond(const Rehearsal* control) const;
 
