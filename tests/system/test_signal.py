@@ -237,7 +237,8 @@ class Signal(ServerTest):
     def test_a_server_that_drops_strangers_anyway_is_given_it(self):
         lab = self.start_server(obliging.COMMAND, storage=None)
         client = self.connect(lab, 30)
-        drop = "setattr(socket.socket, 'accept', lambda self, accept=socket.socket.accept: (each := accept(self), each[0].shutdown(1))[0])"
+        accept = "lambda self, accept=socket.socket.accept: (each := accept(self), each[0].shutdown(1))[0]"
+        drop = f"setattr(socket.socket, 'accept', {accept})"
         self.assertIsNone(ask(client, f"[__import__('signal').signal(1, lambda *_: 0), {drop}][1]"))
         self.assertEqual(reload(lab).returncode, 0)
 
