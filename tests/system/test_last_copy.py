@@ -110,6 +110,23 @@ class Shortages(LastCopyTest):
         self.raise_until_joined(lab, resource.RLIMIT_DATA, limits)
 
 
+class StoredShortages(LastCopyTest):
+    storage = None
+
+    def test_a_joiner_does_not_cost_a_lone_primary_the_thread_that_saves(self):  # bug 1020
+        lab = self.start_alone(set=["machine.spin_us=20"])  # so the image's thread has helpers
+        pid = lab.state().nodes["a"].process[0]
+        self.assert_state_lives()
+        used = int(re.search(r"VmData:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) << 10
+        resource.prlimit(pid, resource.RLIMIT_DATA, (used, resource.RLIM_INFINITY))
+        joins = lab.log("a").count("Resyncing")
+        lab.fault("restart")
+        lab.wait_for("a join", lambda _: lab.log("a").count("Resyncing") > joins)
+        for _ in range(3):
+            time.sleep(0.4)
+            self.assert_state_lives()
+
+
 class LockedMemory(LastCopyTest):
     def test_more_cores_than_it_has_whole_fault_logs_for_are_protected(self):
         # Beside the limit, Linux allows each user 516 KiB for each processor. A whole log has 4 MiB.

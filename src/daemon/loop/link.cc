@@ -104,16 +104,20 @@ void Link::start_image_alone(const MakeImage& image, dirty::ImageThread::Role ro
                              store::Store& store, const std::function<store::Journal&()>& journal) {
   if (image_ || image_failure_) return;
   end_feed();
-  try {
-    image_ =
-        std::make_unique<dirty::ImageThread>(dirty::ImageThread::Setup{.image = image(),
-                                                                       .spin = config_.machine.spin,
-                                                                       .doorbell = doorbell_,
-                                                                       .store = &store,
-                                                                       .journal = &journal()},
-                                             role, 0);
-  } catch (const std::exception& error) {
-    give_up_image(error);
+  while (!image_) {
+    try {
+      image_ = std::make_unique<dirty::ImageThread>(
+          dirty::ImageThread::Setup{.image = image(),
+                                    .spin = config_.machine.spin,
+                                    .doorbell = doorbell_,
+                                    .store = &store,
+                                    .journal = &journal()},
+          role, 0);
+    } catch (const std::exception& error) {
+      // No answer leaves without this thread, and what the last one gives back is enough for it.
+      if (!retiring_.joinable()) return give_up_image(error);
+      retiring_.join();
+    }
   }
 }
 

@@ -28,10 +28,10 @@ uint32_t await_change(const std::atomic<uint32_t>& word, uint32_t old, Duration 
 
 }  // namespace
 
-ThreadPool::ThreadPool(Duration spin) : spin_(spin) {
-  helpers_.reserve(kMaxWorkers);
+void ThreadPool::start_helpers() {
   try {
-    for (size_t worker = 1; spin > Duration{} && worker < kMaxWorkers; ++worker) {
+    helpers_.reserve(kMaxWorkers);
+    for (size_t worker = 1; spin_ > Duration{} && worker < kMaxWorkers; ++worker) {
       helpers_.emplace_back([this, worker] { help(worker); });
     }
   } catch (const std::exception&) {  // The caller takes the shares that have no helper.
@@ -45,6 +45,7 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::run(size_t pages, const std::function<void(checkpoint::Share)>& job) {
+  if (!std::exchange(has_had_job_, true)) start_helpers();
   if (helpers_.empty()) return job({});
   judge_load();
   if (pages < (is_loaded_ ? kPagesWorthSharingUnderLoad : kPagesWorthSharing)) return work(job, {});

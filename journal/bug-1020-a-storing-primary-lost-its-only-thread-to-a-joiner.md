@@ -1,0 +1,13 @@
+# Bug 1020: a lone primary that was short of memory stopped saving when a backup tried to join
+
+Found by: `./run test --stored`, in two tests of `Shortages`.
+
+**How it showed.** With storage, and a limit that left no room for another thread, a join failed. The primary then could not start its image's thread again, so no answer left.
+
+**Cause.** A join ends the thread that saves, and starts another. The stack that came free went first to the thread that disposes of the old one, and then to the pool's helpers, which are optional but were started first.
+
+**Fix.** The helpers start with the pool's first job, and so after the thread that needs them. If the thread that saves can't be started, the primary waits for the last to be disposed of, and tries again at once.
+
+**Cost.** That wait is about 3 ms, and only after such a failure.
+
+**Test.** Those two tests with `--stored`, and `StoredShortages` in [test_last_copy.py](../tests/system/test_last_copy.py). On three cores they show the bug only with `machine.spin_us` set, since the pool has no helpers otherwise. That is how they were run, before the fix and after.
