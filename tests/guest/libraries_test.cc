@@ -13,6 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr long kMseal = 462;
+
 // The last word of each line that the command prints about the runtime.
 std::set<std::string> ask_about_runtime(const std::string& command,
                                         const std::string& filter = "") {
@@ -89,13 +91,37 @@ TEST_P(WithPlugins, ChecksPassAsTheyDoOnLinux) {
 }
 
 TEST_F(WithPlugins, ALibraryGetsTheServicesClocksWhereTheVdsoIsSealed) {  // bug 742
-  constexpr long kMseal = 462;
   if (syscall(kMseal, 0, 0, 0) != 0) GTEST_SKIP() << "This kernel seals nothing.";
   auto options = options_for({"library_checks", "vdso"});
   options.environment = {"LD_PRELOAD=" + std::string(folder_.path()) + "/libsealing_plugin.so"};
   Driver guest(options);
   EXPECT_EQ(guest.run_to_exit(), "exited with status 0");
   EXPECT_EQ(guest.log(), "all is well\n");
+}
+
+// The input log is then not used, since no replay might give the same answers.
+class UnseenInput : public WithPlugins {
+ protected:
+  wire::Repeats repeats_with(const std::string& plugin) {
+    auto options = options_for({"drawing_server", "draw"});
+    options.reports_draws = true;
+    options.environment = {"LD_PRELOAD=" + (fs::path(folder_.path()) / plugin).string()};
+    Driver driver(options);
+    driver.run();
+    driver.skip(2ms);
+    driver.run();
+    return driver.repeats();
+  }
+};
+
+TEST_F(UnseenInput, IsSuspectedOfCodeThatAsksForItsProcessorByLsl) {  // bug 346
+  EXPECT_EQ(repeats_with("libnamesake_plugin.so"), wire::Repeats::kExactly);
+  EXPECT_EQ(repeats_with("liblsl_plugin.so"), wire::Repeats::kAsFarAsSeen);
+}
+
+TEST_F(UnseenInput, AndOfAnyCodeWhereThePageOfTimesIsSealed) {
+  if (syscall(kMseal, 0, 0, 0) != 0) GTEST_SKIP() << "This kernel seals nothing.";
+  EXPECT_EQ(repeats_with("libsealing_plugin.so"), wire::Repeats::kAsFarAsSeen);
 }
 
 TEST_F(WithPlugins, OneThatChoosesRoutinesForOthersMayUseAnyFeature) {

@@ -27,6 +27,7 @@ using Verdict = ChanceSites::Verdict;
 constexpr uint8_t kEscape = 0x0f;
 constexpr uint8_t kRandom = 0xc7, kTrappedRandom = 0x21;
 constexpr uint8_t kRdtsc = 0x31;
+constexpr uint8_t kLsl = 0x03;  // it can give the processor's number, and never traps
 constexpr uint8_t kSystem = 0x01, kRdtscp = 0xf9;
 // The byte after kRandom names a register, and from these on the instruction is RDRAND, or RDSEED.
 constexpr uint8_t kFirstRdrand = 0xf0, kFirstRdseed = 0xf8;
@@ -66,6 +67,8 @@ bool add_sites_in(Bytes segment) {
   for (size_t at = 0; at + 2 < segment.size(); ++at) {
     if (segment[at] == kEscape && segment[at + 1] == kRandom && segment[at + 2] >= kFirstRdrand)
       has_all &= add_site(&segment[at], segment);
+    // Tables among the code have these two bytes too often to be doubted for them.
+    if (segment[at] == kEscape && segment[at + 1] == kLsl) add_site(&segment[at], segment);
   }
   return has_all;
 }
@@ -90,7 +93,7 @@ void set_traps() {
   if (control().chance_sites.is_wanted == 0 || repeats() == wire::Repeats::kNever) return;
   own().traps_counter = true;
   set_counter(PR_TSC_SIGSEGV);
-  protect_kernels_times(PROT_NONE);
+  own().has_read_all_code &= protect_kernels_times(PROT_NONE);
   const auto sites = std::span(control().chance_sites.sites).first(control().chance_sites.count);
   own().has_read_all_code &=
       std::ranges::count(sites, Verdict::kUnknown, &ChanceSites::Site::verdict) == 0;

@@ -19,6 +19,7 @@ static bool has_usual_prefixes(Bytes prefixes) {
 ChanceSites::Verdict judge_site(Bytes code, size_t opcode_at) {
   constexpr std::array kDrawing = {ZYDIS_MNEMONIC_RDRAND, ZYDIS_MNEMONIC_RDSEED,
                                    ZYDIS_MNEMONIC_RDPID};
+  const bool may_draw = code[opcode_at + 1] == 0xc7;  // or else it may be LSL
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
   ZydisDecodedInstruction instruction{};
@@ -27,9 +28,10 @@ ChanceSites::Verdict judge_site(Bytes code, size_t opcode_at) {
     at += instruction.length;
     if (!ZYAN_SUCCESS(ZydisDecoderDecodeInstruction(&decoder, nullptr, &code[at], code.size() - at,
                                                     &instruction))) {
-      return kUnknown;
+      return may_draw ? kUnknown : kHarmless;
     }
   }
+  if (instruction.mnemonic == ZYDIS_MNEMONIC_LSL) return kUnknown;
   if (std::ranges::count(kDrawing, instruction.mnemonic) == 0) return kHarmless;
   return has_usual_prefixes(code.subspan(at, opcode_at - at)) ? kDraws : kUnknown;
 }

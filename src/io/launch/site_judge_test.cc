@@ -27,6 +27,12 @@ TEST(SiteJudge, WhatCannotBeDecodedOrEmulatedIsUnknown) {
   EXPECT_EQ(judge({0x2e, 0x0f, 0xc7, 0xf0}, 1), kUnknown);
 }
 
+TEST(SiteJudge, SoIsALookAtTheProcessorsNumberButNotItsBytesAlone) {
+  EXPECT_EQ(judge({0x55, 0x0f, 0x03, 0xc0}, 1), kUnknown);         // push; lsl
+  EXPECT_EQ(judge({0xb8, 0x0f, 0x03, 0xc0, 0x00}, 1), kHarmless);  // mov
+  EXPECT_EQ(judge({0x06, 0x0f, 0x03, 0xc0}, 1), kHarmless);
+}
+
 TEST(SiteJudge, AGuestCannotLeadItOutsideTheSharedCode) {
   const auto shared = std::make_unique<ChanceSites>();
   shared->count = UINT32_MAX;
