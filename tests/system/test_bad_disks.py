@@ -208,26 +208,43 @@ class StateFolder(BadDiskTest):
     def test_the_copies_of_programs(self):
         self.spoil_each_way("files/*/*")
 
+    def spoil_beside_an_empty_disk(self, lab, pattern, way):
+        """Leaves the pair serving, if need be by putting the sound files back."""
+        time.sleep(1)  # for a touch of the record, which says how far each disk has come
+        for words in ("kill all", "wipe b"):
+            lab.fault(words)
+        with lab.disk("a") as state:
+            sound = {file.relative_to(state): file.read_bytes() for file in state.glob(pattern)}
+            for name in filter(sound.get, sound):
+                way(state / name)
+        lab.fault("restart")
+        if not lab.wait_for("a verdict", has_verdict, SERVES_WITHIN_S)["serving"]:
+            lab.fault("kill all")
+            with lab.disk("a") as state:
+                for name, data in sound.items():
+                    (state / name).write_bytes(data)
+        lab.restart(PROTECTED_WITHIN_S)
+
     def test_beside_an_empty_disk_it_serves_all_that_was_told_or_names_its_flaw(self):
         lab, count = self.start_counter(inject="stack", set="storage.log_unread_code=true")
         told = count()
         for pattern in KINDS_OF_FILE:
             for way in (garble, truncate, Path.unlink):
-                time.sleep(1)  # for a touch of the record, which says how far each disk has come
-                for words in ("kill all", "wipe b"):
-                    lab.fault(words)
-                with lab.disk("a") as state:
-                    sound = {file.relative_to(state): file.read_bytes() for file in state.glob(pattern)}
-                    for name in filter(sound.get, sound):
-                        way(state / name)
-                lab.fault("restart")
-                if not lab.wait_for("a verdict", has_verdict, SERVES_WITHIN_S)["serving"]:
-                    lab.fault("kill all")
-                    with lab.disk("a") as state:
-                        for name, data in sound.items():
-                            (state / name).write_bytes(data)
-                lab.restart(PROTECTED_WITHIN_S)
+                self.spoil_beside_an_empty_disk(lab, pattern, way)
                 self.assertEqual(count(), told := told + 1, (pattern, way.__name__))
+
+    def test_so_it_does_with_an_older_copy_of_each_kind(self):
+        def age(file):
+            file.write_bytes(old[file.name]) if file.name in old else file.unlink()
+
+        lab, count = self.start_counter(inject="stack", set="storage.log_unread_code=true")
+        told = count()
+        for pattern in KINDS_OF_FILE:
+            with lab.disk("a") as state:
+                old = {file.name: file.read_bytes() for file in state.glob(pattern)}
+            self.assertEqual(count(), told := told + 1)
+            self.spoil_beside_an_empty_disk(lab, pattern, age)
+            self.assertEqual(count(), told := told + 1, pattern)
 
     def make_unreadable(self, lab, pattern):
         with lab.disk("a") as state:
