@@ -74,7 +74,11 @@ By inference it was no second speaker. The judge also complains of P5 when the a
 - P3 had 293 complaints. All fell in the three minutes in which we ran four labs on four cores, and the logs that we read show the waits for processors.
 - Six dials in each failed in the audit itself, whose ports had come round to those of its lasting connections. It now keeps off those.
 
-The two `-far` trials, which make up the 312, have yet to be run.
+`syncs-checkpoint-far` and `syncs-log-far`, with the same seed, at `4a799389`: **in 156 more cuts and 90 restarts, no answer was lost or wrong, and nothing was reset.** That makes 312. Both ran at once on three cores, beside other labs and builds, on a host with a load of 100 to 170. Both failed all the same:
+
+- P3 had 602 and 255 complaints, and the longest wait outside an outage was 4.3 s. They were not traced.
+- In the first, one connection of the background load got nothing for 60 s, and the load gave up 10,350 requests. That counts against P6 and P7. It fits [a timer that has doubled through one outage after another](one-judge-of-the-latest-state.md), but the capture was not read.
+- The service was back within 7.1 s of each cut, and protected within 20.1.
 
 ## Sicknesses that end in death
 

@@ -59,3 +59,20 @@ Assume that etcd has kept what it confirmed (else see [bug 83](bug-83-nothing-is
 
 That can't be closed while a healthy pair answers without etcd, as rule 9 demands. Take the run in which the power failed at the moment of the copy, and the other disk was wiped.
 The listed disks and etcd are the same as in the faulty run, and P7 demands that the service returns by itself. One test in test_late_disks.py is expected to fail for this.
+
+## A failed try: a pair's answers wait for etcd too
+
+A reviewer proposed to hold each answer of a pair until etcd has noted it, and to carry on after 1 s of silence. That was built for the primary's disk, which has all of the cost, and run beside the unchanged programs.
+The load was 2,000 requests a second on 200 connections, with the default storage. Each figure is of one run, on three cores that two other labs shared, so only the differences count.
+
+| | unchanged | with the wait |
+|---|---|---|
+| p50 and p99, in ms | 59 and 114 | 111 and 245 |
+| longest stall while etcd is paused, which is one failure | 0.5 s | **2.2 s** |
+| longest stall with etcd 200 ms away, and no failure | 0.3 s | **3.2 s** |
+| the test that is expected to fail | fails | **still fails** |
+
+It breaks P3, since a busy client needs about five round trips for its backlog, and each then waits for etcd. And the copy that was taken just before etcd fell silent still serves, as the proof above says that it must. It was not kept.
+A shorter wait, of perhaps 100 ms, should keep P3. It would close the 0.25 s in which etcd is well, and nothing else, and would put a write to etcd into every answer's latency, also with the input log. That variant was not built.
+
+The wait of a sole disk had the same flaw with a slow etcd: [bug 1021](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md).

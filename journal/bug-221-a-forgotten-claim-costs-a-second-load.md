@@ -6,6 +6,10 @@ Found by: one of the simulator's seeds in `./run test`.
 
 **Cause.** A recovery takes any refusal for another machine's write. The simulator ends the run there, so it doesn't show whether the service then comes back.
 
-Three of 140,000 fresh seeds showed it again, with etcd emptied or put back. To claim again at the lower version would be unsafe: another machine may have served under a record that etcd has forgotten, so the witnesses must be asked anew. Only the second load could be spared, which has not been tried. The log now gives the true reason.
+Three of 140,000 fresh seeds showed it again, with etcd emptied or put back. To claim again at the lower version would be unsafe: another machine may have served under a record that etcd has forgotten, so the witnesses must be asked anew.
 
-**Test.** `ARecoveryWhoseClaimIsForgottenKeepsItsGuest` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+**Fix.** The recovery keeps its guest, forgets all evidence, and watches the record again. If its disk may serve under that record, or under one that an operator restores, it claims without a second load. It gives the guest up only once somebody else writes the record. A revival still loads anew, since its replay may have differed.
+
+**The oracle** had been given an excuse that matched this bug and hid it: all of 80 seeds of its scripts passed. That is gone. The oracle now takes a machine that only holds its disk's state for no replica, since the simulator's operator never restores a record from disks.
+
+**Tests.** `ARecoveryWhoseClaimIsForgottenKeepsItsGuest` in [scripted_test.cc](../tests/sim/scripted_test.cc). `ForgottenClaim` in [test_late_disks.py](../tests/system/test_late_disks.py) shows the service's return on the real programs, and counted two loads before the fix.

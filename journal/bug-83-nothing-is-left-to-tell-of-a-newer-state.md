@@ -35,7 +35,7 @@ The cost: if most members are restarted in turn, and within 10 s the primary die
 Members that don't answer the inspection within 0.5 s, or that a load balancer hides, are believed. Behind one, a primary that dies with etcd's leader looks just the same, and P3 covers that run.
 
 **3. A partner's machine that comes back, and has forgotten too.** After a power cut, its disk was wiped or put back, and so was etcd. That is the same, to every machine, as a power cut at the moment of the snapshot, from which P7 demands a return, also with one disk wiped.
-A living replica is misled only by a disk that was put back to a copy which etcd's snapshot doesn't expose, or, where the partner's disk doesn't count or was struck since, by a kept record that is the snapshot's own. One that is missing or older [no longer vouches](bug-255-a-disk-served-though-the-spare-knew-of-a-later-record.md). That record is synced, but answers don't wait for it. To hold a lone replica's first answer for that sync, where no disk counts, has not been tried.
+A living replica is misled only by a disk that was put back to a copy which etcd's snapshot doesn't expose, or, where the partner's disk doesn't count or was struck since, by a kept record that is the snapshot's own. One that is missing or older [no longer vouches](bug-255-a-disk-served-though-the-spare-knew-of-a-later-record.md). That record is synced, but answers don't wait for it. [A try to do without its word](#two-more-failed-tries) failed.
 No promise forces a living replica to serve there. It does so since otherwise no word of any machine could ever end its wait.
 
 **4. An operator's revival beside a replica that is out of reach.** A lone primary that was away for a revival and for a rollback that hides it is told just what it is after a restart of etcd. It could only wait for an operator after each of those, and doesn't.
@@ -113,3 +113,25 @@ The simulator had dropped all notices at a restoration. It now keeps the spares'
 The tests are `AStaleReplicaHeedsWhatItsSpareHasSeen` in [scripted_test.cc](../tests/sim/scripted_test.cc), `sim_catches_spare_not_asked`, and one in [test_old_states.py](../tests/system/test_old_states.py).
 
 **A restoration that is repeated at another etcd.** In one fresh seed a primary restored its lost record, was then given an empty etcd of its own, and was cut off from its backup, which took over at the first etcd. The primary wrote the same restoration to the second. The simulator ends the run there, so it doesn't show whether both would have served. `ARestorationIsNotRepeatedAtAnotherArbiter` in [scripted_test.cc](../tests/sim/scripted_test.cc) has that script.
+The script has since drifted: at `4a799389` all of 1,500 seeds pass it, though nothing was fixed for it. It is of way 4's kind, since the two machines have an etcd each and share no network.
+
+## Two more failed tries
+
+**Wait 1.2 s before answering without the partner.** A reviewer refuted the proof of way 1: if nobody answers without its partner until 1.2 s after it last heard that, a takeover that is confirmed sooner has missed nothing, whatever etcd has forgotten. A later one awaits the partner's machine, or a revival.
+That was built. `BackupServesNoOldStateEvenIfNothingIsLeftOfTheNewer` then passed. But it breaks P3. Each figure is of one run, on three cores that two other labs shared.
+
+| longest stall | unchanged | with the wait |
+|---|---|---|
+| the primary is killed | 1.1 s | **2.4 s** |
+| the backup is killed | 0.9 s | 1.5 s |
+| `test_the_leader_dies_at_the_moment_of_a_takeover` | not run beside it; its limit is 2 s | **2.6 s** |
+| `test_a_takeover_uses_answers_that_come_a_little_late` | likewise | **3.7 s** |
+
+72 of 654 unit tests of the replica failed, among them `HealthyPairNeedsNoArbiterButALoneReplicaDoes` and `BareMajorityIsEnoughAfterALongElection`. We did not sort those that fail only for the longer wait from those that never serve.
+No other length helps. The wait must outlast every takeover that P3 covers, and one that meets an election or a slow etcd takes about 1 s. Clients repeat at 1.4 s and then at 3, so a wait of that length leaves nothing for their backlog. It would also make safety rest on clocks, which stand still in a paused virtual machine.
+
+**Take no kept record for proof, where no disk counts.** That closes what is left of way 3 without storage, in one line. But the partner's return could then never end a wait, and `RestartedMembersTest.BackupWaitsUntilItsPartnersMachineIsBack` and one of `BalancerTest` failed.
+A power cut of the primary and two members, or behind a balancer a long election, would take a revival. That serves the same state on no better evidence, and resets every connection. It was undone.
+To hold the first answer until the record is synced was not built. Without a limit, a hung disk that nothing else needs would stop a takeover. With one, the hole stays for each disk that is slower.
+
+One more way was found, and narrowed: [bug 960](bug-960-only-a-late-spare-knew-of-a-later-state.md).

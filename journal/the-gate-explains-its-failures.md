@@ -76,8 +76,8 @@ The run was ended after its unit tests. Its system tests, but for `FiftyPairs`, 
 | test | what is known |
 |---|---|
 | `VerifiedWarmSpare`, in an earlier run | [Bug 890](bug-890-a-standing-backlog-kept-the-spare-cold.md), which is fixed. |
-| Two of `Shortages` | **Open.** The lone primary can't start the image's thread, so it can't save, and output waits. |
-| `SlowEtcd`, answers that come a little late | **Open, and not traced.** A stall of 3.3 s. A lone replica's answers now also wait for etcd, for bug 211, and an earlier run without that passed. |
+| Two of `Shortages` | [Bug 1020](bug-1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md), which is fixed. |
+| `SlowEtcd`, answers that come a little late | A stall of 3.3 s: [bug 1021](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md), which is fixed. |
 
 ## Seeds that were not traced
 
@@ -108,9 +108,9 @@ Both `Hogs` tests failed too: the flood left 564 MiB where under 545 are allowed
 
 A reviewer read the changed tests, and these objections are open:
 
-- The new excuse in the oracle's `before_discarding_state` matches bug 221, and probably hides it.
+- The new excuse in the oracle's `before_discarding_state` matches bug 221, and probably hides it. It did, and [is gone](bug-221-a-forgotten-claim-costs-a-second-load.md).
 - `test_a_primary_that_once_missed_a_file_is_a_twin_after_a_switchover` no longer reached its subject. **Mended:** its file is now larger than `memory_mib`, and it fails without the fix of bug 120.
 - No real Go guest is tried with a sealed vDSO. (One has been since: see [bug 742](bug-742-a-sealed-vdso-went-unnoticed.md).)
-- `only_unwitnessed_disk_is_left`, and the exemption of every RST in `replays.cc`, are too wide. (That exemption now covers only connections that have sent a crashing request.)
+- `only_unwitnessed_disk_is_left`, and the exemption of every RST in `replays.cc`, are too wide. The first now demands that no replica lives, that the machine which waits has the one whole disk that counts, and that the arbiter really lacks its position. The second now covers only connections that have sent a crashing request.
 - The gate of rule 25 now catches three planted bugs before the oracle can. One should disable that gate too.
 - docs/promises.md still says that a healthy pair needs no arbiter, without the new exceptions.

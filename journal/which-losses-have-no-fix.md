@@ -21,7 +21,7 @@ That would guard only against members whose virtual machines are reverted with t
 
 ## A second review, at `960792c`
 
-A reviewer tried to refute each claim that no fix exists, by reading alone. Those of 81, 252, 410 and 791 stand. These are refuted in part, and none of the fixes has been tried.
+A reviewer tried to refute each claim that no fix exists, by reading alone. Those of 81, 252, 410 and 791 stand. These are refuted in part, and none of the fixes had then been tried. Each bug's entry says what came of it.
 
 | bug | a fix to try |
 |---|---|

@@ -95,7 +95,10 @@ bool Oracle::can_recover() const {
   const auto has_disk = [&](const auto& host) {
     return record_.disk_of(host->name()) != nullptr && host->disk().is_intact();
   };
-  return primary() != nullptr || (partner() != nullptr && !backup_forgotten_) ||
+  // One whose claim has been forgotten holds only its disk's state, and no operator here restores
+  // the record from disks.
+  return (primary() != nullptr && !primary()->is_spare()) ||
+         (partner() != nullptr && !backup_forgotten_) ||
          (std::ranges::any_of(world_.hosts, has_disk) && world_.arbiter->has_latest_record());
 }
 
@@ -255,8 +258,6 @@ void Oracle::before_discarding_state(const Host& host) {
                  "rule 21: {} left the only copy to its primary, though a spare could join",
                  host.name());
   if ((is_with_primary || is_on_disk) && host.stopping()) return;
-  // The arbiter has lost its claim, which it never heard had won. It has only what it loaded.
-  if (is_on_disk && host.is_spare() && !world_.arbiter->has_latest_record()) return;
   // A joiner may have asked in vain just before a primary's last request put it in the record.
   bool is_last = (primary() == &host && partner() == nullptr) ||
                  (partner() == &host && primary() == nullptr && backup_knows_its_place_);
@@ -473,6 +474,7 @@ void Oracle::check_is_on_disks(wire::Incarnation incarnation, const Stream& stre
   for (const auto& host : world_.hosts) {
     if (record_.disk_of(host->name()) == nullptr || !host->disk().is_intact()) continue;
     if (record_.counts_only(host->name()) && !world_.arbiter->may_have_forgotten() &&
+        !world_.arbiter->is_outrun_by(*host) &&
         world_.now() > record_changed_at_ + kOutputOfTwoDisksHasLeftAfter) {
       const GuestMemory* posted = host->disk().posted_image();
       world_.require(

@@ -202,19 +202,28 @@ class Director {
     return true;
   }
 
-  // It waits for an operator, rightly only if the other disk that counts has really been lost.
+  // It waits for an operator. That is right only if no replica and no other disk that counts has
+  // the state, and the arbiter really can't show that this disk has all of it.
   bool only_unwitnessed_disk_is_left() {
-    const auto waits = [](const auto& host) {
-      return host->status().note.find("etcd was away as this one") != std::string::npos;
-    };
-    const auto has_lost_disk = [&](const auto& host) {
-      return world_.oracle->record().disk_of(host->name()) != nullptr && !host->disk().is_intact();
-    };
-    if (world_.scenario.weather != Weather::kOverlapping ||
-        std::ranges::none_of(world_.hosts, has_lost_disk) ||
-        std::ranges::none_of(world_.hosts, waits))
+    const Oracle& oracle = *world_.oracle;
+    if (world_.scenario.weather != Weather::kOverlapping || oracle.primary() != nullptr ||
+        oracle.partner() != nullptr)
       return false;
-    world_.history->judge(world_.oracle->last_ledger());
+    const auto has_state = [&](const auto& host) {
+      return oracle.record().disk_of(host->name()) != nullptr && host->disk().is_intact();
+    };
+    if (std::ranges::count_if(world_.hosts, has_state) != 1) return false;
+    const Host& host = **std::ranges::find_if(world_.hosts, has_state);
+    const auto says = [&](const char* words) {
+      return host.status().note.find(words) != std::string::npos;
+    };
+    const bool must_wait =
+        oracle.record().counts_only(host.name())
+            ? world_.arbiter->is_outrun_by(host) && says("etcd was too slow")
+            : world_.arbiter->position_posted_by(host) < host.disk().synced_at() &&
+                  says("etcd was away as this one");
+    if (!must_wait) return false;
+    world_.history->judge(oracle.last_ledger());
     world_.count("runs in which only a disk was left that the arbiter had not heard from");
     return true;
   }

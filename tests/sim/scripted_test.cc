@@ -172,7 +172,11 @@ TEST(Scripted, ALoneDeployOnAFailingDiskEnds) { expect_to_pass("deploy_on_failin
 TEST(Scripted, APrimaryGoesOnAfterItsJoinerHasLostItsDisk) { expect_to_pass("joiners_disk_wiped"); }
 
 TEST(Scripted, APairOutlastsTheLossOfItsRecordWhileADiskIsStruck) {
-  const std::string failure = failure_of("record_lost_as_disk_is_struck", kOutputIsHeld);
+  expect_to_pass("record_lost_as_disk_is_struck");
+}
+
+TEST(Scripted, AndWhileOnlyOneDiskCounts) {
+  const std::string failure = failure_of("record_lost_while_one_disk_counts", kOutputIsHeld);
   support::known_bug(378, [&] { EXPECT_EQ(failure, ""); });
 }
 
@@ -349,10 +353,7 @@ TEST(Scripted, NorIfThatBackupPausesOnItsDetour) {
 
 TEST(Scripted, ARepeatedResetAcknowledgesOnlyWhatTheStateHas) { expect_to_pass("stored_reset"); }
 
-TEST(Scripted, ARecoveryWhoseClaimIsForgottenKeepsItsGuest) {
-  const std::string failure = failure_of("claim_forgotten", kStateIsThrownAway);
-  support::known_bug(221, [&] { EXPECT_EQ(failure, ""); });
-}
+TEST(Scripted, ARecoveryWhoseClaimIsForgottenKeepsItsGuest) { expect_to_pass("claim_forgotten"); }
 
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {
   expect_to_pass("failed_card");

@@ -1,6 +1,8 @@
 """After a power cut, one machine comes back with a state that may be old, and the other is late."""
 
+import contextlib
 import select
+import socket
 import time
 
 from lab import power
@@ -9,8 +11,43 @@ from lab.single_faults import wait_steady
 from lab.state import State
 from support import ServiceAtFault
 from support.disks import break_disk, hung_disk
+from support.far_arbiter import FarArbiter
 from support.obliging import ask
 from test_power_cuts import CLAIMS_WITHIN_S, SERVES_WITHIN_S, PowerCutTest, is_left_out
+
+
+class WithoutWrites(FarArbiter):
+    """The machine's writes to etcd are lost, until `loses` is cleared."""
+
+    loses = True
+
+    def _carry(self, source, target, is_answer):
+        with contextlib.suppress(OSError):
+            while (data := source.recv(1 << 16)) and not (self.loses and b"request_put" in data and b"compare" in data):
+                target.sendall(data)
+        with contextlib.suppress(OSError):
+            target.shutdown(socket.SHUT_RDWR)
+
+
+class ForgottenClaim(PowerCutTest):
+    def test_the_loaded_state_serves_once_the_record_is_restored(self):  # bug 221
+        lab, count = self.start_counter()
+        self.assertEqual(count(), 1)
+        wait_steady(lab)
+        lab.fault("kill all")
+        self.boot(lab, "a", "b")
+        lab.wait_for("both machines", lambda now: all(now["machines"].values()))
+        relays = [WithoutWrites(lab, machine, 0) for machine in "ab"]
+        logs = lambda: lab.log("a") + lab.log("b")
+        self.boot(lab, *MEMBERS)
+        lab.wait_for("the load", lambda _: "Loading the service" in logs(), SERVES_WITHIN_S)
+        lab.fault("wipe arbiter")
+        for relay in relays:
+            relay.loses = False
+        lab.wait_for("the refusal", lambda _: "must be asked anew" in logs(), SERVES_WITHIN_S)
+        lab.wait_for("the restoration", lambda _: lab.abreast("a", "restore-record").returncode == 0, SERVES_WITHIN_S)
+        self.assertEqual(count(), 2)
+        self.assertEqual(logs().count("Loading the service"), 1)
 
 
 class LateDisks(PowerCutTest):
@@ -189,6 +226,35 @@ class LateDisks(PowerCutTest):
         self.boot(lab, *MEMBERS, stale, wiped)
         status = lab.wait_for("a verdict", lambda now: now["serving"] or "which is silent" in lab.log(stale), 20)
         self.assertFalse(status["serving"])
+
+    def go_on_with_only_the_spare_knowing(self, forget):
+        """The backup's disk keeps nothing from the primary's death on, and the spare stays off."""
+        lab, count = self.start_counter(spares=1)
+        lab.wait_warm(30)
+        wait_steady(lab)
+        before = lab.status()
+        lab.fault("snapshot arbiter")
+        time.sleep(1.5)
+        self.assertEqual(count(), 1)
+        put_back = self.copy_disk(lab, before["backup"])
+        lab.kill("primary")
+        self.assertEqual(count(), 2)
+        for words in ("kill all", f"{forget} arbiter"):
+            lab.fault(words)
+        put_back()
+        self.boot(lab, *MEMBERS, before["primary"], before["backup"])
+        return lab, before["primary"]
+
+    def test_and_for_a_spare_that_a_replica_with_a_failed_disk_may_have_gone_on_with(self):  # bug 960
+        lab, _ = self.go_on_with_only_the_spare_knowing("rollback")
+        is_waiting = lambda: any("may have a later state" in lab.log(machine) for machine in "abc")
+        status = lab.wait_for("a verdict", lambda now: now["serving"] or is_waiting(), 20)
+        self.assertFalse(status["serving"])
+
+    def test_so_does_the_restoration_of_a_lost_record(self):
+        lab, machine = self.go_on_with_only_the_spare_knowing("wipe")
+        lab.wait_for("two machines", lambda now: len([*filter(None, now["machines"].values())]) == 2)
+        self.assertIn("the pair's spare is silent", lab.abreast(machine, "restore-record").stderr)
 
     def lose_a_replica_with_etcd(self, role, beforehand=lambda lab: None):
         """The other waits for that machine, and then nothing is lost. Gives the lab, and the other."""

@@ -85,6 +85,42 @@ TEST_F(ArbiterSessionTest, LatenessThatRecursIsRememberedButIsNoOutage) {
   EXPECT_TRUE(session.is_cut_off(100ms));
 }
 
+class SoleDiskTest : public ArbiterSessionTest {
+ protected:
+  // Says whether the write warned that answers would outrun it.
+  bool exchange_in(Duration round_trip) {
+    const ArbiterRequest request = next_request();
+    clocks.now += round_trip;
+    session.on_reply(arbiter.answer(request));
+    return decode_saved_notice(request.saved).value_or(SavedNotice{}).is_outrun;
+  }
+  void take_over(std::initializer_list<Duration> round_trips) {
+    Record alone = kWeAreAlone;
+    alone.disks = {{"A", "a:1"}, {"B", "b:1"}};
+    session.note_saved({0, 4, 10});
+    session.swap(alone);
+    for (const Duration each : round_trips) exchange_in(each);
+    alone.disks.pop_back();
+    session.swap(alone);
+  }
+};
+
+TEST_F(SoleDiskTest, AnswersOutrunASlowArbiterOnlyOnceItKnowsThatAndOnlyBriefly) {
+  take_over({330ms, 330ms});
+  EXPECT_EQ(session.noted_batch(), 0);
+  EXPECT_TRUE(exchange_in(330ms));
+  EXPECT_EQ(session.noted_batch(), UINT64_MAX);
+  EXPECT_TRUE(exchange_in(1700ms));
+  EXPECT_EQ(session.noted_batch(), 10);
+  EXPECT_FALSE(exchange_in(330ms));
+}
+
+TEST_F(SoleDiskTest, TheyNeverOutrunOneThatHasOnlyHadAnElection) {
+  take_over({1200ms, 5ms});
+  EXPECT_FALSE(exchange_in(5ms));
+  EXPECT_EQ(session.noted_batch(), 10);
+}
+
 TEST_F(ArbiterSessionTest, VersionThatItHasOnlyLookedAtExposesARollback) {
   const ScriptedArbiter snapshot = arbiter;
   arbiter.write(kPaired);

@@ -40,7 +40,8 @@ Canvass::Canvass(Environment& environment, const Settings& settings, const Clock
       last_request_id_(last_request_id),
       session_(session),
       latest_seen_(decode_record(environment.kept_record())),
-      is_hearsay_(!is_first_hand(environment.kept_record())) {}
+      is_hearsay_(!is_first_hand(environment.kept_record())),
+      had_spare_(tells_of_spare(environment.kept_record())) {}
 
 void Canvass::meet(const Record& record, bool is_in_use) {
   // Otherwise its introduction could replace a notice of a later state, from its last life.
@@ -51,14 +52,20 @@ void Canvass::meet(const Record& record, bool is_in_use) {
   const bool is_overtaken = !is_in_use && latest_seen_ && latest_seen_->is_later_than(record);
   has_seen_record_in_use_ |= is_in_use;
   if ((record != latest_seen_ && !is_overtaken) || (is_hearsay_ && is_in_use)) {
+    had_spare_ &= session_ || record == latest_seen_;
     latest_seen_ = record;
     is_hearsay_ = !has_seen_record_in_use_;
-    environment_.keep_record(encode_kept_record(record, is_hearsay_));
+    environment_.keep_record(encode_kept_record(record, is_hearsay_, had_spare_));
   }
   stands_by_for_ =
       stands_by ? std::optional(Era(record.lineage, record.restoration)) : std::nullopt;
   remember(record.primary);
   if (record.backup) remember(*record.backup);
+}
+
+void Canvass::note_spare(bool has_warm_spare) {
+  if (session_ && latest_seen_ && std::exchange(had_spare_, has_warm_spare) != has_warm_spare)
+    environment_.keep_record(encode_kept_record(*latest_seen_, is_hearsay_, had_spare_));
 }
 
 void Canvass::remember(const Member& member) {

@@ -34,6 +34,8 @@ class Canvass {
   void meet(const Record& record, bool is_in_use = true);
   const std::optional<Record>& latest_seen() const { return latest_seen_; }
   bool is_hearsay() const { return is_hearsay_; }  // see Testimony
+  bool had_spare() const { return had_spare_; }    // likewise
+  void note_spare(bool has_warm_spare);
   const std::vector<std::string>& acquaintances() const { return acquaintances_; }
 
   // The other replica had not gone on alone by then.
@@ -131,6 +133,7 @@ class Canvass {
   std::vector<std::string> acquaintances_;  // the latest last
   std::optional<Record> latest_seen_;
   bool is_hearsay_;
+  bool had_spare_;
   bool has_seen_record_in_use_ = false;  // this process has, so it has forgotten nothing since
   std::optional<Record> yielded_under_;
   size_t addresses_ = 1;  // at which members can be asked

@@ -6,7 +6,8 @@
 // output waits for a disk from before it enters the list until after it has been struck.
 //
 // No other disk can show that a sole one has lost its last writes. So while only one counts, output
-// also waits until the arbiter has noted how far that has come.
+// also waits until the arbiter has noted how far that has come: see
+// ArbiterSession::noted_batch().
 #pragma once
 
 #include <array>

@@ -6,6 +6,7 @@
 // either. journal/one-judge-of-the-latest-state.md
 #pragma once
 
+#include "base/time.h"
 #include "protocol/membership/testimony.h"
 
 namespace abreast::replica {
@@ -16,6 +17,7 @@ struct StoredState {
   store::Position checkpoint;
   uint64_t logged_batch = 0;  // the last in the input log that leads on from that, or 0
   bool is_archive = false;
+  store::Position seen_synced{};  // the last checkpoint that the asking process itself wrote there
 };
 
 class LatestState {
@@ -39,6 +41,10 @@ class LatestState {
   std::optional<std::string> flaw_of(const StoredState& state) const;
   bool arbiter_has_heard_of(const StoredState& state) const {
     return told_.position >= state.checkpoint;
+  }
+  // For how long the disk was written after the last notice of it that the arbiter has, or 0.
+  Duration unnoted_for(int64_t checkpoints_unix_ns) const {
+    return told_.unix_ms == 0 ? Duration{} : Duration(checkpoints_unix_ns) - told_.unix_ms * 1ms;
   }
 
  private:

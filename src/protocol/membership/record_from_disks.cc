@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/membership/history.h"
+#include "protocol/membership/latest_state.h"
 
 namespace abreast::replica {
 
@@ -64,6 +65,16 @@ std::optional<std::string> RecordFromDisks::doubt() const {
       return fmt::format("{} is silent or has not kept the latest record, and may have gone on",
                          machine);
   }
+  // A replica whose disk has failed keeps no later record, and can go on with the spare's disk.
+  const auto had_spare = [&](const Testimony& spare) {
+    return spare.had_spare && has_kept_latest(spare.witness.name);
+  };
+  const auto stood_by = [&](const Testimony& spare) {
+    return std::ranges::count(named, spare.witness.name) == 0 &&
+           has_kept_latest(spare.witness.name);
+  };
+  if (std::ranges::any_of(spares_, had_spare) && std::ranges::none_of(spares_, stood_by))
+    return "the pair's spare is silent or has not kept the latest record, and may have a later one";
   for (const Testimony& spare : spares_) {
     const std::optional<Record>& theirs = spare.latest_seen;
     if (theirs && theirs->lineage != latest.lineage && !latest.replaces(*theirs))
@@ -77,8 +88,12 @@ std::optional<std::string> RecordFromDisks::doubt() const {
     const bool is_of_latest = spare.latest_seen && spare.latest_seen->lineage == latest.lineage;
     return std::pair(is_of_latest ? spare.checkpoint : std::nullopt, counts(spare));
   };
-  if (const auto furthest = std::ranges::max_element(spares_, {}, by_progress); !counts(*furthest))
+  const auto furthest = std::ranges::max_element(spares_, {}, by_progress);
+  if (!counts(*furthest))
     return fmt::format("{} has a later checkpoint than any disk that counts",
+                       furthest->witness.name);
+  if (is_ahead_of(by_progress(*furthest).first.value_or(store::Position{}), latest))
+    return fmt::format("{} has gone on under a record that no machine here has kept",
                        furthest->witness.name);
   return std::nullopt;
 }

@@ -49,6 +49,23 @@ TEST_F(FromDisks, NotWhileOneIsSilent) {
   EXPECT_THAT(doubt_of({std::nullopt, {}, {spare("b", first)}}), HasSubstr("a is silent"));
 }
 
+TEST_F(FromDisks, NorWhileTheSpareIsThatThePairHad) {  // bug 960
+  std::vector machines{spare("a", first), spare("b", first)};
+  EXPECT_EQ(doubt_of({std::nullopt, {}, machines}), "");
+  machines[1].had_spare = true;
+  EXPECT_THAT(doubt_of({std::nullopt, {}, machines}), HasSubstr("spare is silent"));
+  machines.push_back(spare("c", std::nullopt));
+  EXPECT_THAT(doubt_of({std::nullopt, {}, machines}), HasSubstr("spare is silent"));
+  machines.back().latest_seen = first;
+  EXPECT_EQ(doubt_of({std::nullopt, {}, machines}), "");
+}
+
+TEST_F(FromDisks, NorIfACheckpointShowsThatThereWasALaterRecord) {
+  std::vector machines{spare("a", first), spare("b", first)};
+  machines[1].checkpoint = {0, first.epoch + 1, 9};
+  EXPECT_THAT(doubt_of({std::nullopt, {}, machines}), HasSubstr("b has gone on"));
+}
+
 TEST_F(FromDisks, NorIfOneKnowsOnlyWhatTheArbiterHasSinceToldIt) {
   EXPECT_THAT(doubt_of({first, {}, {spare("a", last), spare("c", first)}}),
               HasSubstr("c is silent"));

@@ -59,6 +59,7 @@ Time Node::advance_role() {
   replica_.environment.expect_warm_joiner(is_pairing ||
                                           replica_.clocks.now < replica_.other_spare_fed_at +
                                                                     tuning::kWarmJoinerComesWithin);
+  replica_.canvass.note_spare(replica_.has_warm_spare);
   replica_.canvass.advance();
   if (replica_.canvass.notice_is_due()) replica_.canvass.post_notice(testify());
   if (!replica_.join_epoch) replica_.canvass.introduce(replica_.self);

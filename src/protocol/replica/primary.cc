@@ -80,8 +80,8 @@ Time Primary::advance() {
   Time next = peer_ ? send_heartbeat() : clocks.now + replica_.settings.heartbeat;
   next = std::min({next, next_ping, next_deploy_step});
   next = std::min(next, probe_gateway());
-  const bool may_checkpoint =
-      checkpointer_ && !triage_.primary_stands_aside() && !session_.swapping() && !paused();
+  const bool may_checkpoint = checkpointer_ && !triage_.primary_stands_aside() &&
+                              !session_.is_silenced_by_swap() && !paused();
   next = std::min(next, keep_saving());
   if (may_checkpoint) next = std::min(next, keep_checkpoints());
   if (!deploy_.holds_guest()) issue_input(may_checkpoint);

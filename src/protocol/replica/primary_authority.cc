@@ -42,7 +42,8 @@ Time Primary::arbiter_allows_until() const {
 }
 
 Time Primary::lease_until() const {
-  if (session_.swapping() || switchover_phase_ == SwitchoverPhase::kDemoted) return Time::min();
+  if (session_.is_silenced_by_swap() || switchover_phase_ == SwitchoverPhase::kDemoted)
+    return Time::min();
   if (!session_.record().backup) return arbiter_allows_until();
   return std::min(peer_ ? peer_->lease_until() : Time::min(), arbiter_allows_until());
 }
@@ -53,6 +54,7 @@ Time Primary::grant_until() const {
 }
 
 void Primary::keep_session() {
+  if (session_.has_lost_strike() && peer_ && peer_->is_heard()) repair_rollback();
   if (session_.swapping()) return;
   const Record& record = session_.record();
   if (record.epoch == 0) return claim_first_epoch();

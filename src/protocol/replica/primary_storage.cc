@@ -7,6 +7,9 @@
 
 namespace abreast::replica {
 
+// The address has been announced by then.
+constexpr Duration kLoneSwapWaitsFor = 50ms;
+
 void Primary::update_clearance() {
   const Record& record = session_.record();
   OutputGate& gate = replica_.outflow.gate();
@@ -71,12 +74,15 @@ void Primary::change_disks() {
   if (wanted == record.disks || !may_swap ||
       (record.backup && (peer_fault() || peer_->is_overdue())))
     return disks_wanted_since_.reset();
-  // A swap that goes unanswered silences this replica.
+  // A swap that goes unanswered silences this replica. A silent arbiter does that to a lone one
+  // anyway, whose clients have no time for a slow one's answer.
   if (!disks_wanted_since_) {
     disks_wanted_since_ = replica_.clocks.now;
     session_.touch_now();
   }
-  if (session_.vouched_at() < *disks_wanted_since_) return;
+  if (session_.vouched_at() < *disks_wanted_since_ &&
+      (record.backup || replica_.clocks.now < *disks_wanted_since_ + kLoneSwapWaitsFor))
+    return;
   std::vector<std::string> names;
   names.reserve(wanted.size());
   for (const Disk& disk : wanted) names.push_back(disk.machine);

@@ -9,6 +9,7 @@ using store::Condition;
 
 constexpr Duration kLeastSilence = 600ms;
 constexpr int kTouchesMissed = 2;
+constexpr int kTouchesForgotten = 3;
 constexpr Duration kAskEvery = 200ms;
 constexpr Duration kSpareAnswersWithin = 500ms;
 // A spare renews its introduction a few times in this. One that has not has gone for good.
@@ -27,6 +28,9 @@ constexpr size_t kMaxClaims = 32;  // whose answers are awaited
 // back later than that, whatever this machine takes the time of day to be.
 constexpr Duration kShortestOutage = 3s;
 constexpr Duration kLongestOutage = 24h * 365;
+constexpr const char* kRolledBack =
+    "The service is down, and etcd has been rolled back. Start every machine, and run "
+    "`abreast restore-record` on any of them.";
 
 }  // namespace
 
@@ -41,7 +45,8 @@ void Recovery::on_record(const Record& record, const ArbiterReply& reply, bool h
   if (!record_ || record_->lineage != record.lineage) open_store(record);
   read_at_ = clocks_.now;
   if (record != record_ || reply.version != version_) {
-    if (is_under_way()) return fail("Another machine has gone on with the service.");
+    if (is_under_way() && !lets_guest_be_kept(record))
+      return fail("Another machine has gone on with the service.");
     record_ = record;
     version_ = reply.version;
     written_at_ = clocks_.now;
@@ -95,6 +100,7 @@ void Recovery::on_testimony(const Testimony& testimony) {
 
 void Recovery::testify(Testimony& testimony) const {
   testimony.is_hearsay = replica_.canvass.is_hearsay();
+  testimony.had_spare = replica_.canvass.had_spare();
   if (!replica_.settings.stores || (found_ && found_->condition == Condition::kEmpty)) {
     testimony.cannot_revive = 0;
   } else if (!is_looking_at_disk() && (!has_checkpoint() || cannot_load())) {
@@ -114,6 +120,10 @@ void Recovery::testify(Testimony& testimony) const {
 
 void Recovery::advance() {
   if (step_ <= Step::kReady) watch();
+  if (step_ == Step::kReady && keeps_loaded_guest_) {
+    step_ = Step::kClaiming;
+    claim();
+  }
   watch_load();
   if (is_under_way() && step_ < Step::kClaiming) ask_witnesses();
   if (RollForward* under_way = replay()) {
@@ -154,7 +164,8 @@ bool Recovery::has_checkpoint() const {
 }
 
 StoredState Recovery::stored_state() const {
-  return {service().machine, found_.value().mark.position, logged_batch_, service().is_archive};
+  return {service().machine, found_.value().mark.position, logged_batch_, service().is_archive,
+          replica_.disk.last_synced()};
 }
 
 void Recovery::watch_load() {
@@ -181,6 +192,7 @@ void Recovery::watch() {
                                                   : "Run that release."));
   }
   if (!knows_later_record()) later_since_ = clocks_.now;
+  if (keeps_loaded_guest_ && version_ != 0 && record_.value().disks.empty()) note_ = kRolledBack;
   if (!service_is_down()) return;
   if (is_looking_at_disk() || (replica_.settings.stores && !has_notices_)) {
     note_ = "The service is down. Looking at this machine's disk.";
@@ -248,10 +260,7 @@ void Recovery::ask_witnesses() {
 
 // Why this disk may not serve by itself.
 std::optional<std::string> Recovery::own_flaw() const {
-  if (arbiter_is_behind()) {
-    return "The service is down, and etcd has been rolled back. Start every machine, and run "
-           "`abreast restore-record` on any of them.";
-  }
+  if (arbiter_is_behind()) return kRolledBack;
   if (!replica_.settings.stores) return "This machine has no storage.";
   if (!found_) {
     const std::string& trouble = replica_.environment.store_status().trouble;
@@ -312,16 +321,27 @@ std::optional<std::string> Recovery::reason_to_wait() const {
 }
 
 // A spare, or a member of the arbiter, may remember a later record. One that is silent is done
-// without if each other machine shows by its disk that it has not gone on.
+// without if each other machine shows by its disk that it has not gone on. But a replica whose disk
+// has failed can go on with the spare's, so that takes an arbiter which has plainly forgotten
+// nothing.
 std::optional<std::string> Recovery::reason_to_wait_for_bystanders() const {
   std::optional<std::string> silent;
   for (const auto& [address, spare] : spares_) {
     if (spare.has_answered) continue;
     if (clocks_.now < spare.answers_by)
       return "The service is down. Asking the spares whether they know of a later record.";
-    if (spare.stood_by_lately)
-      silent = fmt::format("the spare {0}, which is silent, may know that it went on. Start {0}",
-                           spare.name);
+    if (!spare.stood_by_lately) continue;
+    if (latest_.value().unnoted_for(found_.value().mark.unix_ns) >
+            kTouchesForgotten * replica_.settings.touch_interval &&
+        !is_revival() && !has_waited_enough()) {
+      return fmt::format(
+          "The service is down. etcd lacks its last moments, and the spare {0}, which is silent, "
+          "may have a later state. Start {0}. Failing that, stop the other replica's machine, and "
+          "`abreast restore-record --revive` serves without both.",
+          spare.name);
+    }
+    silent = fmt::format("the spare {0}, which is silent, may know that it went on. Start {0}",
+                         spare.name);
   }
   if (!members_.has_heard_enough(clocks_.now)) {
     if (!members_.rest_are_silent(clocks_.now))
@@ -480,6 +500,27 @@ void Recovery::claim() {
                                     .most_version = version_});
 }
 
+// Another machine may have served under a record that the arbiter has forgotten, so none of the
+// evidence holds. The guest is still what this disk has, unless a revival let its replay differ.
+void Recovery::ask_anew() {
+  const char* why =
+      "etcd no longer has the record that this machine was claiming, so all must be asked anew.";
+  if (is_revival()) return fail(why);
+  replica_.environment.log(why);
+  step_ = Step::kWatching;
+  keeps_loaded_guest_ = true;
+  claims_.clear();
+  version_ = 0;
+  written_at_ = read_at_;
+  has_notices_ = false;
+}
+
+// The first that is read after that, or one that an operator has put back. Any other has a writer.
+bool Recovery::lets_guest_be_kept(const Record& record) const {
+  return keeps_loaded_guest_ && record.lineage == record_.value().lineage &&
+         (version_ == 0 || record.restoration > record_.value().restoration);
+}
+
 bool Recovery::on_reply(const ArbiterReply& reply) {
   if (members_.on_reply(reply, clocks_.now)) {
     latest_.value().hear_of(decode_record(reply.text.value_or("")));
@@ -488,6 +529,7 @@ bool Recovery::on_reply(const ArbiterReply& reply) {
   // The arbiter has no record, and an operator's command will ask what this disk has.
   if (reply.outcome != ArbiterReply::Outcome::kUnknown && !reply.text) {
     replica_.canvass.miss_record();
+    written_at_ = read_at_;  // so nothing is loaded or said for a record that is gone
     if (!opened_lineage_)
       open_store({.lineage = replica_.canvass.latest_seen().value_or(Record{}).lineage});
   }
@@ -499,8 +541,7 @@ bool Recovery::on_reply(const ArbiterReply& reply) {
   if (reply.text == encode_record(claimed())) {
     win(reply.version);
   } else if (!reply.text || reply.version < version_) {
-    fail(
-        "etcd no longer has the record that this machine was claiming, so all must be asked anew.");
+    ask_anew();
   } else {
     fail("Another machine has gone on with the service.");
   }

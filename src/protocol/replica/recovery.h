@@ -35,7 +35,7 @@ class Recovery {
   explicit Recovery(Replica& replica) : replica_(replica) {}
 
   Step step() const { return step_; }
-  bool is_under_way() const { return step_ > Step::kReady; }
+  bool is_under_way() const { return step_ > Step::kReady || keeps_loaded_guest_; }
   // The record lists disks, and nobody is writing to it.
   bool service_is_down() const;
   // What it waits for, or why it has failed.
@@ -98,6 +98,8 @@ class Recovery {
   Record claimed() const;
   bool is_restart_ordered() const;
   void claim();
+  void ask_anew();
+  bool lets_guest_be_kept(const Record& record) const;
   void claim_or_restart();
   void call_roll();
   void watch_roll_call();
@@ -135,6 +137,7 @@ class Recovery {
   std::deque<uint64_t> claims_;         // the IDs of those requests
   Time roll_called_at_{};               // by the awake clock
   std::vector<lockstep::Report> last_servers_resets_;
+  bool keeps_loaded_guest_ = false;  // since the arbiter forgot a claim
   bool is_restart_ = false;
   bool gives_up_restart_ = false;  // which uses up the order all the same
 };
