@@ -10,4 +10,5 @@ Found by: `./run test --stored`, in two tests of `Shortages`.
 
 **Cost.** That wait is about 3 ms, and only after such a failure.
 
-**Test.** Those two tests with `--stored`, and `StoredShortages` in [test_last_copy.py](../tests/system/test_last_copy.py). On three cores they show the bug only with `machine.spin_us` set, since the pool has no helpers otherwise. That is how they were run, before the fix and after.
+**Test.** Those two tests with `--stored`, and `test_with_storage_a_joiner_does_not_cost_it_the_thread_that_saves` in [test_last_copy.py](../tests/system/test_last_copy.py).
+With storage the join itself can now fit within the lowest limit, so those tests accept that in the place of a logged reason. Without storage they demand the reason as before.

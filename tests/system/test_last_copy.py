@@ -69,7 +69,9 @@ class Shortages(LastCopyTest):
         most = resource.prlimit(pid, kind)[1]
         resource.prlimit(pid, kind, (limits[0], most))
         lab.fault("restart")
-        lab.wait_for("the reason", lambda _: re.search("could not join|can join", lab.log("a")))
+        # With storage, what the thread that saves gives back may be enough for a join.
+        has_fitted = lambda now: now["protected"] and now["storage"]["disks_that_count"]
+        lab.wait_for("the reason", lambda now: re.search("could not join|can join", lab.log("a")) or has_fitted(now))
         for limit in limits:
             resource.prlimit(pid, kind, (limit, most))
             time.sleep(0.4)  # for a few tries
@@ -80,9 +82,9 @@ class Shortages(LastCopyTest):
         lab.kill("primary")
         self.assert_state_lives()
 
-    def start_never_joined(self):
+    def start_never_joined(self, **options):
         """A first join needs the most: it also sets up the tracking of writes."""
-        lab = self.start_lab(unstarted=True)
+        lab = self.start_lab(unstarted=True, **options)
         with State.edit(lab.layout) as state:
             power.restart(state, ["a"])
         lab.wait_for("the service", lambda now: now["serving"])
@@ -109,22 +111,9 @@ class Shortages(LastCopyTest):
         limits = [used + (mib << 20) for mib in (0, 1, 4, 9, 17, 25, 33, 41, 49)]
         self.raise_until_joined(lab, resource.RLIMIT_DATA, limits)
 
-
-class StoredShortages(LastCopyTest):
-    storage = None
-
-    def test_a_joiner_does_not_cost_a_lone_primary_the_thread_that_saves(self):  # bug 1020
-        lab = self.start_alone(set=["machine.spin_us=20"])  # so the image's thread has helpers
-        pid = lab.state().nodes["a"].process[0]
-        self.assert_state_lives()
-        used = int(re.search(r"VmData:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) << 10
-        resource.prlimit(pid, resource.RLIMIT_DATA, (used, resource.RLIM_INFINITY))
-        joins = lab.log("a").count("Resyncing")
-        lab.fault("restart")
-        lab.wait_for("a join", lambda _: lab.log("a").count("Resyncing") > joins)
-        for _ in range(3):
-            time.sleep(0.4)
-            self.assert_state_lives()
+    def test_with_storage_a_joiner_does_not_cost_it_the_thread_that_saves(self):  # bug 1020
+        lab, process = self.start_never_joined(storage=None, set=["machine.spin_us=20"])  # so it has helpers
+        self.raise_until_joined(lab, resource.RLIMIT_DATA, [self.bytes_of(process, "VmData")] * 3)
 
 
 class LockedMemory(LastCopyTest):
