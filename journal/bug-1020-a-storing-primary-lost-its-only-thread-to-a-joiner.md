@@ -6,7 +6,9 @@ Found by: `./run test --stored`, in two tests of `Shortages`.
 
 **Cause.** A join ends the thread that saves, and starts another. The stack that came free went first to the thread that disposes of the old one, and then to the pool's helpers, which are optional but were started first.
 
-**Fix.** The helpers start with the pool's first job, and so after the thread that needs them. If the thread that saves can't be started, the primary waits for the last to be disposed of, and tries again at once.
+**Fix.** The helpers of the thread that saves start with its first job, and so after it. If the thread that saves can't be started, the primary waits for the last to be disposed of, and tries again at once.
+
+At first a join's thread came before its helpers too. It then ran with no memory left, and in one run an assertion in the hashing of pages ended the lone primary. That now fails only the join, and a join's helpers start first as before.
 
 **Cost.** That wait is about 3 ms, and only after such a failure.
 

@@ -25,6 +25,8 @@ ImageThread::ImageThread(Setup setup, Role role, uint64_t epoch, bool switched_o
       journal_(setup.journal),
       news_(kMaxQueued, &setup.doorbell) {
   if (setup.bulk) link_.emplace(std::move(*setup.bulk), std::move(setup.parallel), pool_);
+  // Where memory is short, a join had better fail at once. But a lone primary must go on saving.
+  if (link_) pool_.start_helpers();
   start(role, epoch, switched_over);
 }
 

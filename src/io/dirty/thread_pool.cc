@@ -29,6 +29,7 @@ uint32_t await_change(const std::atomic<uint32_t>& word, uint32_t old, Duration 
 }  // namespace
 
 void ThreadPool::start_helpers() {
+  if (std::exchange(has_started_, true)) return;
   try {
     helpers_.reserve(kMaxWorkers);
     for (size_t worker = 1; spin_ > Duration{} && worker < kMaxWorkers; ++worker) {
@@ -45,7 +46,7 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::run(size_t pages, const std::function<void(checkpoint::Share)>& job) {
-  if (!std::exchange(has_had_job_, true)) start_helpers();
+  start_helpers();
   if (helpers_.empty()) return job({});
   judge_load();
   if (pages < (is_loaded_ ? kPagesWorthSharingUnderLoad : kPagesWorthSharing)) return work(job, {});

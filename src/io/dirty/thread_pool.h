@@ -19,15 +19,14 @@ namespace abreast::dirty {
 class ThreadPool final : public checkpoint::WorkerPool {
  public:
   // Helpers poll for `spin` after a job. With none there are no helpers: cores must be scarce.
-  // They start with the first job, so that they can't take the memory for their caller's own
-  // thread.
   explicit ThreadPool(Duration spin) : spin_(spin) {}
   ~ThreadPool() override;
 
+  // The first job does this, unless the caller has. As many start as there is memory for.
+  void start_helpers();
   void run(size_t pages, const std::function<void(checkpoint::Share)>& job) override;
 
  private:
-  void start_helpers();
   void help(size_t worker);
   void work_if_unclaimed(size_t worker);
   void work(const std::function<void(checkpoint::Share)>& job, checkpoint::Share share);
@@ -44,7 +43,7 @@ class ThreadPool final : public checkpoint::WorkerPool {
   Time judged_at_ = Clock::now();
   std::atomic<bool> job_is_small_ = false;
   bool is_loaded_ = false;
-  bool has_had_job_ = false;
+  bool has_started_ = false;
   std::vector<std::jthread> helpers_;
 };
 

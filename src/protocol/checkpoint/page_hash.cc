@@ -2,14 +2,17 @@
 
 #include <openssl/evp.h>
 
+#include <new>
+
 #include "base/check.h"
 
 namespace abreast::checkpoint {
 
 PageHasher::PageHasher(const PageHashKey& key)
     : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  ABREAST_CHECK(context_ && EVP_EncryptInit_ex(context_.get(), EVP_aes_256_gcm(), nullptr,
-                                               key.data(), nullptr) == 1);
+  if (!context_ ||
+      EVP_EncryptInit_ex(context_.get(), EVP_aes_256_gcm(), nullptr, key.data(), nullptr) != 1)
+    throw std::bad_alloc();
 }
 
 // GMAC is GCM with nothing to encrypt.
