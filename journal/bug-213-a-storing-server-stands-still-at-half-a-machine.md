@@ -7,7 +7,10 @@ Without the allowance Linux would kill that primary, and its recovery would fill
 
 **Done.** The log and the status name the memory, and the server goes on once some is freed.
 
-**Open.** A lone primary could write its store from the parked guest, and so do without a shadow. Or the server's calls could begin to fail at that point, though that would not stop a touch of what it has mapped. Neither was tried.
+**Open.** There are two ways, and the first failed.
+
+- **Let the server's calls fail first.** That was tried with `guest.memory_mib` at 256 and at 216, for an image of about 200 MiB on machines of 600. Both times the test's server stood still as before, with no answer in 8 s. It only touches what it has mapped, and a touch can't be refused.
+- **Save from the parked guest, without a shadow.** Not built. The journal would take whole pages and read its bases from the live image. But a recovery loads into the shadow too, so that must change with it, or the server would give answers that no machine could bring back. No backup could join either.
 
 **Test.** `test_a_stored_server_that_outgrows_half_of_its_machines_loses_nothing` in [test_freed_memory.py](../tests/system/test_freed_memory.py), of which one part is expected to fail.
 
