@@ -31,6 +31,9 @@ class WithoutWrites(FarArbiter):
 
 class ForgottenClaim(PowerCutTest):
     def test_the_loaded_state_serves_once_the_record_is_restored(self):  # bug 221
+        def logs():
+            return lab.log("a") + lab.log("b")
+
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)
         wait_steady(lab)
@@ -38,7 +41,6 @@ class ForgottenClaim(PowerCutTest):
         self.boot(lab, "a", "b")
         lab.wait_for("both machines", lambda now: all(now["machines"].values()))
         relays = [WithoutWrites(lab, machine, 0) for machine in "ab"]
-        logs = lambda: lab.log("a") + lab.log("b")
         self.boot(lab, *MEMBERS)
         lab.wait_for("the load", lambda _: "Loading the service" in logs(), SERVES_WITHIN_S)
         lab.fault("wipe arbiter")
@@ -247,8 +249,8 @@ class LateDisks(PowerCutTest):
 
     def test_and_for_a_spare_that_a_replica_with_a_failed_disk_may_have_gone_on_with(self):  # bug 960
         lab, _ = self.go_on_with_only_the_spare_knowing("rollback")
-        is_waiting = lambda: any("may have a later state" in lab.log(machine) for machine in "abc")
-        status = lab.wait_for("a verdict", lambda now: now["serving"] or is_waiting(), 20)
+        why = "may have a later state"
+        status = lab.wait_for("a verdict", lambda now: now["serving"] or why in lab.log("a") + lab.log("b"), 20)
         self.assertFalse(status["serving"])
 
     def test_so_does_the_restoration_of_a_lost_record(self):
