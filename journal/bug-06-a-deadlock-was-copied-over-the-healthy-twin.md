@@ -99,11 +99,13 @@ The twins are the same program, so either row is as likely. The rule saves no mo
 So it saves only a hang that begins within the milliseconds since the last checkpoint. A server whose threads race pays four failovers, each down to one copy, and the guard then stands aside, so that server gains nothing.
 Any other server can have the whole guard by using lockstep, which is the default. The fix would take from periodic mode the one thing that it offers a racing server: that no twin is asked.
 
-## A switchover without a copy
+## A switchover without a copy, which was undone
 
-A switchover's last checkpoint overwrote the twin, though no answer had differed. An operator who switched over because the primary seemed unwell made its hang permanent.
+A switchover's last checkpoint overwrites the twin, though no answer has differed. An operator who switches over because the primary seems unwell makes its hang permanent.
 
-Now that checkpoint stays aside if the primary may have hung unseen and the twins' waits differ. Both shadows and both disks have the old primary's state, as after any checkpoint for the disks. The guests change places as they are, and the guard goes on judging them. Three things had rested on their being equal:
+Commit `fbc8d69d` mended that, and outside testing then found it worse than the bug: [a hang of the backup became permanent](bug-995-a-switchover-without-a-copy-kept-the-backups-hang.md), and [a plain switchover stalled clients for over 2 s](bug-996-a-switchover-without-a-copy-stalled-clients.md). The rest of this section describes that commit.
+
+That checkpoint stays aside if the primary may have hung unseen and the twins' waits differ. Both shadows and both disks have the old primary's state, as after any checkpoint for the disks. The guests change places as they are, and the guard goes on judging them. Three things had rested on their being equal:
 
 | | now |
 |---|---|
@@ -125,7 +127,8 @@ In 6,000 seeds with `--set threads=true`, 23,517 of 28,679 switchovers had no co
 | By a miscompare, or for a file that only the primary has. | The first and third claims, and the first attempt above. |
 | In periodic mode, where there is none. | The first two claims, and the second attempt. |
 | While the guard stands aside for twins that have been seen to race. | A race and a hang look the same until more input comes, as in the second claim. Without that exception the second attempt's sound server failed over 17 times in 10 s. |
-| By a switchover, in the cases above. | Not proved. The switchover could be given up and tried again, which was not built. |
+| By a switchover. | The attempt above. Where the old primary then leaves, one guest must be chosen, which is the bet of the first attempt. To go without a copy only where both stay and the drift is small was not tried. |
+| When the primary's guest asks for a checkpoint. | Neither proved nor tried. |
 | By a second fault: the backup fails or is dropped, or the power is cut. Both disks have the primary's state. | With one guest left there is no choice. For a power cut each disk would have to store its own guest, and a recovery resume both as twins. That was not tried. |
 
 In each, the state that is kept is one that a single server with the same fault would have had. No answer is wrong, but the server's memory is out of reach.
@@ -137,7 +140,7 @@ A rare wait for a mutex that outlasts a cut on the primary alone costs one too. 
 
 **Test.** [`test_threads.py`](../tests/system/test_threads.py), from `test_so_does_one_that_deadlocks` on; [`answer_guard_test.cc`](../src/protocol/replica/answer_guard_test.cc); and `Periodic` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
 `test_in_periodic_mode_a_primary_that_has_missed_a_wake_up_steps_down` and `test_nor_by_a_checkpoint_that_differing_answers_force` are expected to fail.
-`test_nor_by_a_switchover` fails without that fix, and `sim_threads` runs it under faults, and `sim_catches_drift_not_sent` plants a bug in it. The simulator didn't notice it when the primary ignored the narrower windows, so only [the comparator's test](../src/protocol/lockstep/comparator_test.cc) covers those, and none their message.
+So is `test_nor_by_a_switchover`.
 The second fix's five tests of a hang fail at `2c098f5`. That of a late deadlock did not at first: its server read the fuse again after the checkpoint, which doesn't carry it, and so only the primary hung. Of all this, the simulator tests only [a writer that hangs as it wakes](bug-460-a-full-send-buffer-is-taken-for-a-hang.md).
 
 Found by: outside testing.

@@ -26,12 +26,8 @@ Copier::Copier(World& world, Guest& guest, Tracker& tracker, store::Store& store
 
 void Copier::switch_over(uint64_t epoch) {
   checkpoint::Image image = tracker_.image();
-  const bool is_unlike_shadow = !std::ranges::equal(image.live, image.shadow);
-  const bool may_be_unlike = receiver_ && world_.scenario.has_threads;
-  world_.require(guest_.parked() && (may_be_unlike || !is_unlike_shadow),
+  world_.require(guest_.parked() && std::ranges::equal(image.live, image.shadow),
                  "contract: an image changed sides while its guest ran, or was unlike its shadow");
-  if (is_unlike_shadow) world_.count("switchovers without a copy");
-  hand_over();
   start(sender_ ? Role::kReceiver : Role::kSender, epoch, true);
 }
 

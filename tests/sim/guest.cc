@@ -147,7 +147,6 @@ void Guest::run_batch(const wire::Batch& batch) {
                       .next_timer_ns = next_timer.time_since_epoch().count(),
                       .handles_fault = handles_fault(),
                       .phase = memory.phase,
-                      .may_hang_unseen = world_.scenario.has_threads,
                       .repeats = is_unrepeatable_                ? wire::Repeats::kNever
                                  : world_.scenario.reports_draws ? wire::Repeats::kExactly
                                                                  : wire::Repeats::kAsFarAsSeen});

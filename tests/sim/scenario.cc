@@ -109,7 +109,6 @@ void Scenario::pin_the_rest(Script& script) {
   script.pin("uneven_flood_percent", uneven_flood_percent);
   script.pin("unflooded_machine", unflooded_machine);
   script.pin("writers", writers);
-  has_threads = script.choose("threads", false);
   if (script.choose("crashing_requests", false)) {
     crash_takes = script.choose<Duration>("crash_takes", 30 * batch_time);
     kills_in_trials = script.choose("kills_in_trials", false);

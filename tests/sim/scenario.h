@@ -104,7 +104,6 @@ struct Scenario {
   bool reports_draws = false;  // or else the server draws its random numbers unseen
   size_t drift_magnified;      // these images are too small to drift far enough for a checkpoint
   std::optional<Writers> writers;  // only if a script asks for them
-  bool has_threads = false;        // likewise: one of them might have hung unseen
   // Likewise. Some requests crash the server, whose handler then runs for up to this long.
   std::optional<Duration> crash_takes;
   bool kills_in_trials = false;  // from outside, just as the guest has done a harmless request

@@ -69,8 +69,7 @@ std::vector<Body> sample_bodies() {
       Summons{},
       ReleaseOffer{{.release = {7, {"server"}}}},
       ReleaseAnswer{7, "No."},
-      BatchFacts{{18, wire::Repeats::kExactly}},
-      NarrowerWindows{{{.incarnation = 1, .end = 2}}}};
+      BatchFacts{{18, wire::Repeats::kExactly}}};
 }
 
 }  // namespace abreast::support

@@ -32,11 +32,7 @@ ImageThread::ImageThread(Setup setup, Role role, uint64_t epoch, bool switched_o
 
 void ImageThread::switch_over(uint64_t epoch) {
   stop();
-  // No news follows this order, so nobody has waited for it.
-  while (const std::optional<Command> command = commands_.take()) {
-    if (command->order == Order::kKeepAside) obey(*command);
-  }
-  while (news_.take()) {
+  while (commands_.take() || news_.take()) {
   }
   // A file that this machine missed as the primary may have been closed long since.
   if (sender_) image_.guest().reconsider_unlike_twin();

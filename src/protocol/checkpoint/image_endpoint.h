@@ -50,8 +50,7 @@ class ImageEndpoint {
     ImageLink& link;
     WorkerPool& pool;
     uint64_t epoch;
-    // Both shadows equal the receiver's guest, so checkpoint 1 counts as installed. The sender's
-    // guest may differ in its tracker's leftovers().
+    // Guest and shadow are equal, on both machines. So checkpoint 1 counts as installed.
     bool switched_over = false;
     // Long steps call this every millisecond or so. It may throw, and the endpoint is then useless.
     std::function<void()> interruption_point = [] {};

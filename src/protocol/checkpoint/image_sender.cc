@@ -252,7 +252,6 @@ ImageSender::Wait ImageSender::start(Time now) {
   send(Kind::kKey, key_, first ? history_ : log_.position());
   measure_link();
   if (!first) {
-    round_ = {std::exchange(leftovers_, PageList{}).value_or(PageList{})};
     state_ = State::kFollowing;
     return kNoWait;
   }

@@ -381,28 +381,6 @@ void Comparator::count_all_as_inherited() {
   }
 }
 
-bool Comparator::is_level() const {
-  return unsettled_.empty() && !datagrams_.holding() &&
-         std::ranges::none_of(slots_, [&](const Slot& slot) {
-           return sides_may_differ(slot) && slot.connection.unsent_differs();
-         });
-}
-
-std::vector<NarrowerWindow> Comparator::backups_narrower_windows() const {
-  std::vector<NarrowerWindow> windows;
-  for (const Slot& slot : slots_) {
-    if (!sides_may_differ(slot)) continue;
-    const Position end = slot.connection.window_end(kBackup);
-    if (end < slot.connection.window_end(kPrimary)) windows.push_back({slot.incarnation, end});
-  }
-  return windows;
-}
-
-void Comparator::narrow(const NarrowerWindow& window) {
-  if (Slot* slot = find(window.incarnation))
-    update(*slot, [&](Connection& connection) { connection.narrow_window(window.end); });
-}
-
 void Comparator::begin_copy() {
   for (Slot& slot : slots_) slot.copy = Copy::kNone;
   forgotten_.clear();

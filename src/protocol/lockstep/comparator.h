@@ -61,13 +61,6 @@ class Comparator {
     return ready_.empty() && syn_acks_.empty() && unsettled_.empty() && !datagrams_.has_output() &&
            !datagrams_.holding();
   }
-  // All that either side has sent has been agreed, and both have as much left to send. This and the
-  // next walk the whole table.
-  bool is_level() const;
-  // Twins that are level may still have offered different windows. If they change places as they
-  // are, the comparator that releases next knows only the primary's, and must be given these.
-  std::vector<NarrowerWindow> backups_narrower_windows() const;
-  void narrow(const NarrowerWindow& window);
 
   // Looks for connections that wait although neither replica is behind or wrong: one side's TCP
   // has timed out and the other's hasn't, say. Call it every few tens of milliseconds.
@@ -183,10 +176,6 @@ class Comparator {
   void release_datagrams(size_t most);
   void doubt_once(Slot& slot);
   Slot* find(Incarnation incarnation) const;  // or null
-  // Or else it has yet to catch up with a commit, which makes them equal.
-  bool sides_may_differ(const Slot& slot) const {
-    return slot.incarnation != 0 && slot.commit_seen == commits_;
-  }
   void close(Slot& slot);
   static Summary news_of(const Slot& slot);
   void queue_output(Slot& slot);

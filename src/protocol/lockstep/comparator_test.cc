@@ -224,26 +224,6 @@ TEST_F(ComparatorTest, ScaledWindowKeepsItsEdgeWhileTheTwinWithMoreRoomLags) {
   EXPECT_EQ(edge(), 10016U);
 }
 
-TEST_F(ComparatorTest, TwinsThatChangePlacesAsTheyAreOfferOnlyTheNarrowerWindow) {
-  twins.send(kPrimary, flow, {.acked = 8, .window = 30000});
-  twins.send(kBackup, flow, {.acked = 8, .window = 20000});
-  twins.release();
-  ASSERT_TRUE(twins.comparator().is_level());
-  for (const auto& each : twins.comparator().backups_narrower_windows())
-    twins.comparator().narrow(each);
-  twins.comparator().commit(Comparator::Mode::kAlone);
-  twins.send(kPrimary, flow, {.text = "a", .acked = 8, .window = 20000});
-  twins.release();
-  EXPECT_EQ(twins.last().text, "a");
-  EXPECT_EQ(twins.last().window, 20000);
-}
-
-TEST_F(ComparatorTest, TwinsAreNotLevelIfOneHasMoreLeftToSend) {
-  twins.send(kPrimary, flow, {.text = "a", .unsent = 5});
-  twins.send(kBackup, flow, {.text = "a", .unsent = 7});
-  EXPECT_FALSE(twins.comparator().is_level());
-}
-
 TEST_F(ComparatorTest, ResetOfAConnectionThatIsOverIsRepeatedButAcknowledgesNothing) {
   twins.both_send(flow, {.flags = wire::kRst});
   for (Side side : {kPrimary, kBackup}) twins.close(side, flow);

@@ -298,11 +298,6 @@ void Connection::promote_backup() {
   follow_primary();
 }
 
-void Connection::narrow_window(Position end) {
-  for (Stream* stream : {&sides_[kPrimary], &sides_[kBackup], &released_})
-    stream->window_end = std::clamp(end, stream->ack, std::max(stream->ack, stream->window_end));
-}
-
 bool Connection::settled() const {
   if (diverged_ || differ(&Stream::closed) || differ(&Stream::reset)) return false;
   if (both(&Stream::closed)) return true;

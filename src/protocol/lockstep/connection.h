@@ -55,19 +55,12 @@ class Connection {
   // How far what has left has got: in the server's stream, and in acknowledging the client's.
   Position released_end() const { return released_.data_end; }
   Position released_ack() const { return released_.ack; }
-  Position window_end(Side side) const { return sides_[side].window_end; }
-  // No more than that has been offered to the client, whatever this side's guest has reported.
-  void narrow_window(Position end);
   // Called once `side` has consumed the input at which the other side reached `position`. If its
   // server hasn't written that far, it never will.
   void expect(Side side, Position position);
 
   // This side's TCP has yet to send some of what its server has written.
   bool has_unsent(Side side) const { return sides_[side].written_end > reach(side); }
-  bool unsent_differs() const {
-    return (has_unsent(kPrimary) || has_unsent(kBackup)) &&
-           sides_[kPrimary].written_end != sides_[kBackup].written_end;
-  }
   // Called when `side` ends a batch like that. The rest waits for the client, which must be sent
   // what there is, even if that is part of a small write.
   void note_blocked(Side side) { sides_[side].blocked = has_unsent(side); }

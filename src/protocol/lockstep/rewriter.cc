@@ -95,18 +95,12 @@ std::vector<Offset> Rewriter::take_unsaved(bool everything) {
 
 void Rewriter::note_unsaved(const std::vector<Offset>& others) {
   if (!in_store_) return;
-  for (const Offset& other : others) note_others(other, *in_store_);
-}
-
-void Rewriter::rebase(const Table& sum) {
-  for (const auto& [tuple, other] : sum) note_others(other, at_last_cut_);
-}
-
-void Rewriter::note_others(const Offset& other, Table& earlier) const {
-  if (other == find(other.tuple)) {
-    earlier.erase(other.tuple);
-  } else {
-    earlier[other.tuple] = other;
+  for (const Offset& other : others) {
+    if (other == find(other.tuple)) {
+      in_store_->erase(other.tuple);
+    } else {
+      (*in_store_)[other.tuple] = other;
+    }
   }
 }
 

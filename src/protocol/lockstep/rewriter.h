@@ -69,9 +69,6 @@ class Rewriter {
   // Sums up several cuts' `changes` for one restore(). A connection that has come and gone leaves
   // nothing in `sum`, so that never has more entries than two whole tables.
   void add_up(const std::vector<Offset>& changes, Table& sum) const;
-  // On a backup that becomes the primary with its own guest: its partner has that `sum`, and the
-  // next take_changes() is to be from there.
-  void rebase(const Table& sum);
   Table empty_table() const { return Table(0, at_last_cut_.hash_function()); }
 
   Sequence initial_sequence(Incarnation name, const wire::Tuple& tuple) const;
@@ -83,7 +80,6 @@ class Rewriter {
   void store(const Offset& offset);
   void change(const Offset& offset);
   void note_change(const Offset& next, Table& earlier) const;
-  void note_others(const Offset& other, Table& earlier) const;
   std::vector<Offset> changes_from(const Table& earlier) const;
 
   InitialSequence initial_sequence_;

@@ -35,10 +35,4 @@ struct Summary {
   }
 };
 
-// How far a backup's guest has opened a connection's window, where its twin has gone further.
-struct NarrowerWindow {
-  Incarnation incarnation = 0;
-  Position end = 0;
-};
-
 }  // namespace abreast::lockstep

@@ -344,49 +344,27 @@ void Backup::meet_cut(const Cut& cut) {
 // A twin that has not differed is worth more than a copy, since the primary may have a hang that
 // has yet to show. Setbacks are counted from cut to cut, and a call that only one guest has paused
 // is a difference.
-//
-// No batch follows a switchover's cut, in which one guest could catch up. And the input log would
-// replay this guest's batches from the other's state.
 bool Backup::may_keep_aside(const Cut& cut) const {
-  const bool may_stay = cut.last != 0
-                            ? may_hide_hang(cut) && comparator_.is_level() && !input_log_.is_on()
-                            : cut.may_stay_aside != 0;
-  return may_stay && guest_runs() && installer_.confirmed() > 0 &&
+  return cut.may_stay_aside != 0 && guest_runs() && installer_.confirmed() > 0 &&
          !comparator_.needs_checkpoint() && cut.setbacks == 0 &&
          releaser_.twins_made_same_resets() && consumed_.setbacks == 0 &&
          cut.has_paused_call == consumed_.has_paused_call && !undoes_drift(cut);
 }
 
-// The twins' threads wait for different things, and the primary's may have hung.
-bool Backup::may_hide_hang(const Cut& cut) const {
+// But not while the twins' threads wait for different things, since the primary's may have hung.
+bool Backup::undoes_drift(const Cut& cut) const {
   const bool wait_alike =
       cut.digests.waits != 0 && cut.digests.waits == replica_.environment.guest_digests().waits;
-  return cut.may_hang_unseen != 0 && !wait_alike;
-}
-
-bool Backup::undoes_drift(const Cut& cut) const {
-  return !may_hide_hang(cut) && cut.is_in_doubt == 0 &&
+  return (cut.may_hang_unseen == 0 || wait_alike) && cut.is_in_doubt == 0 &&
          (cut.is_out_of_step != 0 ||
           replica_.environment.stale_image_bytes() > tuning::kMaxStaleBytes);
 }
 
 void Backup::pass(const Cut& cut) {
   replica_.disk.describe_aside(replica_.session->record(), cut, guest_, installer_.pass());
-  cut.last != 0 ? share_windows() : guest_.resume();
+  guest_.resume();
   releaser_.pass_cut();
   go_on_comparing();
-}
-
-// The guests will change places as they are. Both comparators will go on from the primary's side,
-// and take it for either guest's.
-void Backup::share_windows() {
-  const std::vector<lockstep::NarrowerWindow> windows = comparator_.backups_narrower_windows();
-  for (const lockstep::NarrowerWindow& each : windows) comparator_.narrow(each);
-  for (std::span rest(windows); !rest.empty();) {
-    const auto part = rest.first(std::min(rest.size(), tuning::kFullMessageBytes / sizeof rest[0]));
-    send(NarrowerWindows{{part.begin(), part.end()}});
-    rest = rest.subspan(part.size());
-  }
 }
 
 void Backup::keep_aside() {

@@ -66,10 +66,8 @@ class Backup : public Role, private lockstep::Outlet {
   void meet_cut(const Cut& cut);
   bool holds_checkpoint(const Cut& cut, bool overwrites);
   bool may_keep_aside(const Cut& cut) const;
-  bool may_hide_hang(const Cut& cut) const;
   bool undoes_drift(const Cut& cut) const;
   void pass(const Cut& cut);
-  void share_windows();
   void keep_aside();
   void start_from(uint64_t batch);
   // From the last checkpoint that was installed.

@@ -238,7 +238,6 @@ size_t Backup::replay_heard_input() {
 void Backup::take_over() {
   const Record& record = replica_.session->record();
   if (record.backup && primary_is_demoted()) {
-    installer_.lead_from_last_cut();
     replica_.inherited_link.emplace(
         InheritedLink{link_lost_.has_value(), demoted_, demoted_at_, last_cut_});
     replica_.primary_heard_at =

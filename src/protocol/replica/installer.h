@@ -51,8 +51,6 @@ class Installer {
   bool has_one_aside() const { return confirmed_ < std::min(arrived_, passed_); }
   // The store takes that, and it counts as confirmed.
   void keep_aside();
-  // For a switchover. If its last checkpoint has stayed aside, each guest keeps its own offsets.
-  void lead_from_last_cut() { guest_.rewriter().rebase(offsets_aside_); }
   void on_installed() { guest_state_ = GuestState::kSound; }
   bool installing() const { return guest_state_ == GuestState::kBeingOverwritten; }
 

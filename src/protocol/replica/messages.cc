@@ -50,7 +50,6 @@ template <> constexpr uint16_t kKind<Saved> = 27;
 template <> constexpr uint16_t kKind<BatchFacts> = 32;
 template <> constexpr uint16_t kKind<ReleaseOffer> = 40;
 template <> constexpr uint16_t kKind<ReleaseAnswer> = 41;
-template <> constexpr uint16_t kKind<NarrowerWindows> = 51;
 template <> constexpr uint16_t kKind<CrashSuspects> = 32786;
 template <> constexpr uint16_t kKind<Convictions> = 32790;
 // clang-format on
@@ -85,7 +84,7 @@ constexpr bool kIsJson = kIsOneOf<T, Welcome, Hello, FeedOffer, ReleaseOffer, Re
 template <typename T>
 constexpr bool kEndsInBytes = kIsOneOf<T, Input, Reports, Relay, Detour, BatchFacts, CrashSuspects>;
 template <typename T>
-constexpr bool kIsList = kIsOneOf<T, Offsets, Summaries, Divergences, Convictions, NarrowerWindows>;
+constexpr bool kIsList = kIsOneOf<T, Offsets, Summaries, Divergences, Convictions>;
 
 // Where a structure's health section begins, or else its end.
 template <typename T>

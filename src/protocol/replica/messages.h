@@ -232,11 +232,6 @@ struct Detour {
 // It holds the whole checkpoint, and will never take over from an older state.
 struct Confirm {};
 
-// Before it confirms a switchover's last checkpoint, if that stays aside.
-struct NarrowerWindows {
-  std::vector<lockstep::NarrowerWindow> windows;
-};
-
 // It has stopped agreeing, and is about to try to take over.
 struct Withdraw {};
 
@@ -280,7 +275,7 @@ using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, Heartb
                           Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
                           Reports, Detour, GuestLost, CrashSuspects, Convictions, FeedOffer, Ping,
                           Knock, wire::FileQuestion, wire::FileAnswer, Clearance, Saved, Summons,
-                          ReleaseOffer, ReleaseAnswer, BatchFacts, NarrowerWindows>;
+                          ReleaseOffer, ReleaseAnswer, BatchFacts>;
 
 struct Message {
   uint64_t epoch = 0;

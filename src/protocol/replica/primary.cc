@@ -519,10 +519,6 @@ bool Primary::on_message(const Message& message) {
     return false;
   if (const auto* progress = std::get_if<Progress>(&message.body)) return on_progress(*progress);
   if (const auto* detour = std::get_if<Detour>(&message.body)) return on_detour(*detour);
-  if (const auto* narrower = std::get_if<NarrowerWindows>(&message.body)) {
-    for (const lockstep::NarrowerWindow& each : narrower->windows) comparator_.narrow(each);
-    return true;
-  }
   const auto* found = std::get_if<Divergences>(&message.body);
   if (found != nullptr) note_miscompares(*found);
   return found != nullptr;

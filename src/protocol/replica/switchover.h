@@ -5,10 +5,7 @@
 //   pause    the primary takes no more input, and cuts a last checkpoint. Both guests stay parked
 //   demote   once that is confirmed, the primary says so, and falls silent
 //   swap     the backup releases all that it holds, withdraws, and exchanges the record's places
-//   promote  each takes the other's role on the same link. The shadows are equal, so none is sent
-//
-// If the primary's guest may have a thread that has hung unseen, the last checkpoint stays aside,
-// and the new primary's first carries all in which the guests differ.
+//   promote  each takes the other's role on the same link. The images are equal, so none is sent
 //
 // Frames that still reach the old primary are relayed to the new one. If anything fails on the way,
 // the usual rules apply: one or the other wins the next epoch alone.
