@@ -27,3 +27,12 @@ A dead disk is then the same as a wiped one, and so has [that limit](bug-211-a-d
 **Power cuts with failed syncs.** 54 cuts with the input log, among 17 failed syncs, gave no wrong answer and no reset. But 6,796 requests went unanswered, and one connection was silent for 90 s.
 That run left no capture. A like one, of 17 cuts with the service up for a fifth of the time, kept a connection waiting for 60 s, and `ss` showed why: half of the clients had doubled their timers seven times, to 27 s, since each repeat met another outage. All were answered once the cuts had ended.
 Where the audit lets clients come back between cuts, [156 cuts left nothing unanswered](auditing-power-cuts.md#the-complaint-of-p5-and-failed-syncs). Two more runs ended without a verdict, when the injected fault made ext4 read-only.
+
+## The outside cases, again
+
+The 18 cases of disks, and two variants, ran in six rounds on three crowded cores, and in part of a seventh. The last four had the fixes of bugs 221, 378, 960 and 1020 to 1022, and **in the last three all 20 held.** The other rounds had three failures:
+
+- Twice `hiccup-then-death-paused` ended in a client's timeout, after 18 and 74 s. Neither was traced. Both fit [what was found earlier](a-pair-outranks-a-lone-replica.md): a slow first upload, and a client's timer that outlasts the script's limit while the pair pauses.
+- Once `failed-sync-is-built-upon` got 23 after 21. That is the script's own race. It leaves one request unanswered on a connection that it drops, and the client's kernel repeats that later. A copy that kept the connection got the answer 22 on it, in two runs of two.
+
+`previous_release.py` passed with a build of `94e9f9b8`.
