@@ -195,6 +195,21 @@ class WithTheLog(RestartTest):
             self.assertIn("the old one is back", restart.result().stderr)
         self.debit(client, range(3))
 
+    def test_a_server_that_may_not_serve_alone_has_its_timers_until_it_listens(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        start = f"import os, time; time.sleep(0.3); os.listdir('{folder}') and os._exit(1)"
+        lab = self.start([*obliging.COMMAND[:-1], start + obliging.SERVER], "service.when_alone=pause")
+        client = self.open_ledger(lab)
+        os.mkdir(f"{folder}/mistake")
+        self.assertIn("the old one is back", lab.abreast("a", "restart", "--yes", "--timeout", "15").stderr)
+        self.debit(client, range(3))
+        os.rmdir(f"{folder}/mistake")
+        lab.wait_protected(20)
+        self.assertIn("has started anew", lab.output_of("a", "restart", "--yes", "--timeout", "15"))
+        self.assertRaises(ConnectionResetError, client.recv, 1)
+        self.assert_debits(self.open_ledger(lab), 3)
+
     def test_as_configured_with_a_missing_program_is_refused_and_harms_nothing(self):
         lab = self.start(obliging.COMMAND)
         client = self.open_ledger(lab)

@@ -159,6 +159,10 @@ void Primary::issue_input(bool may_cut) {
   const bool needs_no_lease =
       is_first && (founding_ || is_pairing() ||
                    (replica_.settings.pause_when_alone && !session_.record().backup));
+  // Such a service has no lease until a backup joins, and takes none until its server listens.
+  const bool starts_before_lease = replica_.settings.pause_when_alone && !has_listened_ &&
+                                   !has_lease && !founding_ && !peer_ && started() &&
+                                   held_bytes() < tuning::kMaxHeldBytes;
   // The output of any batch after a joiner's first cut is the joiner's to release.
   const bool can_resend = has_lease && (!has_cut() || peer_->has_taken_lease());
   if (owed_batch_ && (can_resend || needs_no_lease)) {
@@ -181,6 +185,8 @@ void Primary::issue_input(bool may_cut) {
              (takes_input() && (has_new_answer_ || replica_.clocks.now >= next_tick()))) {
     if (!batcher_.empty() && batcher_.timers_are_behind(controller_.longest_guest_lag()))
       issue_batch(0, Batcher::Brings::kNoPackets);
+    issue_batch(0);
+  } else if (starts_before_lease && batcher_.has_room() && replica_.clocks.now >= next_tick()) {
     issue_batch(0);
   }
 }
