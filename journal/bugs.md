@@ -201,7 +201,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 216 | [One client that loses packets costs a sound backup](bug-216-a-lossy-client-costs-the-backup.md) | fixed |
 | 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | fixed |
 | 220 | [A stored RST acknowledges a byte that the state lacks](bug-220-a-stored-reset-acknowledges-too-much.md) | fixed |
-| 221 | [A recovery whose claim etcd forgot gives up the state that it loaded](bug-221-a-forgotten-claim-costs-a-second-load.md) | **open**, wholly or in part |
+| 221 | [A recovery whose claim etcd forgot gives up the state that it loaded](bug-221-a-forgotten-claim-costs-a-second-load.md) | fixed |
 | 222 | [A standby is not taken back when the spare dies](bug-222-a-standby-is-not-taken-back-when-the-spare-dies.md) | fixed |
 | 250 | [A standby that has seen etcd lose the record never rejoins](bug-250-a-standby-that-distrusts-etcd-never-rejoins.md) | fixed |
 | 305 | [An overload of several cores parts the pair](bug-305-an-overload-of-several-cores-parts-the-pair.md) | fixed |
@@ -237,7 +237,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 318 | [A joiner took its own primary's record for a rival's](bug-318-a-joiner-took-its-own-primarys-record-for-a-rivals.md) | fixed |
 | 326 | [A replay took back some window](bug-326-a-replay-took-back-some-window.md) | **open**, wholly or in part |
 | 319 | [A crowded disk misses the promised times](bug-319-a-crowded-disk-misses-the-promised-times.md) | **open**, wholly or in part |
-| 346 | [A replay reads another time in the kernel's page](bug-346-a-replay-reads-another-time-in-the-kernels-page.md) | fixed |
+| 346 | [A replay reads another time in the kernel's page](bug-346-a-replay-reads-another-time-in-the-kernels-page.md) | **open**, wholly or in part |
 | 410 | [A standby stops just after its primary has died](bug-410-a-standby-stops-just-after-its-primary-has-died.md) | **open**, wholly or in part |
 | 411 | [A joiner undid a signal that had been confirmed](bug-411-a-joiner-undid-a-confirmed-signal.md) | fixed |
 | 412 | [A full network is taken for something else](bug-412-a-full-network-is-taken-for-something-else.md) | **open**, wholly or in part |
@@ -311,7 +311,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 682 | [The server's connections to itself differed from Linux's](bug-682-own-connections-differed.md) | fixed |
 | 683 | [Some refused calls were not named](bug-683-some-refusals-went-unnamed.md) | fixed |
 | 740 | [A revoked certificate's links stayed up](bug-740-a-revoked-certificates-links-stayed-up.md) | fixed |
-| 741 | [A lock on one of the machine's files excludes no other program](bug-741-locks-on-the-machines-files-exclude-nobody.md) | **open**, wholly or in part |
+| 741 | [A lock on one of the machine's files excludes no other program](bug-741-locks-on-the-machines-files-exclude-nobody.md) | fixed |
 | 742 | [A sealed vDSO went unnoticed](bug-742-a-sealed-vdso-went-unnoticed.md) | fixed |
 | 743 | [The process that parses strangers' frames could become root](bug-743-the-parser-of-frames-could-become-root.md) | fixed |
 | 752 | [In a fleet, a replica whose guest had died took the warm spare's place](bug-752-a-crashed-replica-took-the-warm-spares-place.md) | fixed |
@@ -325,8 +325,8 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 644 | [A key with a passphrase crashed every replica](bug-644-a-key-with-a-passphrase-crashed-every-replica.md) | fixed |
 | 645 | [A deploy renumbered files](bug-645-a-deploy-renumbered-files.md) | fixed |
 | 646 | [A failed restart claimed success](bug-646-a-failed-restart-claimed-success.md) | fixed |
-| 647 | [A reload deafened nginx](bug-647-a-reload-deafened-nginx.md) | **open**, wholly or in part |
-| 648 | [A large volume stalls a deploy](bug-648-a-large-volume-stalls-a-deploy.md) | **open**, wholly or in part |
+| 647 | [A reload deafened nginx](bug-647-a-reload-deafened-nginx.md) | fixed |
+| 648 | [A large volume stalls a deploy](bug-648-a-large-volume-stalls-a-deploy.md) | fixed |
 | 649 | [A deployed archive was refused](bug-649-a-deployed-archive-was-refused.md) | fixed |
 | 650 | [A removed build barred the return](bug-650-a-removed-build-barred-the-return.md) | fixed |
 | 651 | [A first state lacked its command](bug-651-a-first-state-lacked-its-command.md) | fixed |
@@ -389,22 +389,58 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 932 | [An excused job is copied](bug-932-an-excused-job-is-copied.md) | fixed |
 | 933 | [A mapping of one of the machine's files could not grow in place](bug-933-a-mapping-could-not-grow-in-place.md) | fixed |
 | 934 | [A surge timed healthy clients out](bug-934-a-surge-timed-clients-out.md) | fixed |
-| 842 | [A standby gives up a stuck guest just after its primary has died](bug-842-a-standby-gives-up-a-stuck-guest.md) | **open**, wholly or in part |
+| 842 | [A standby gives up a stuck guest just after its primary has died](bug-842-a-standby-gives-up-a-stuck-guest.md) | fixed |
 | 860 | [A reverted replica stood by with its old state](bug-860-a-reverted-replica-stood-by.md) | fixed |
 | 890 | [A standing backlog kept the spare cold](bug-890-a-standing-backlog-kept-the-spare-cold.md) | fixed |
 | 900 | [A failover lifted the bar](bug-900-a-failover-lifted-the-bar.md) | fixed |
-| 913 | [A crash in a rehearsal cost the primary](bug-913-a-crash-in-a-rehearsal-cost-the-primary.md) | **open**, wholly or in part |
+| 913 | [A crash in a rehearsal cost the primary](bug-913-a-crash-in-a-rehearsal-cost-the-primary.md) | fixed |
 | 914 | [A restart saved a server that never listened](bug-914-a-restart-saved-a-server-that-never-listened.md) | fixed |
 | 915 | [A repeated signal was said not to be given](bug-915-a-repeated-signal-was-said-not-to-be-given.md) | fixed |
 | 927 | [A torn frame condemned the input log](bug-927-a-torn-frame-condemned-the-input-log.md) | fixed |
 | 928 | [A dial ignored its sentence](bug-928-a-dial-ignored-its-sentence.md) | fixed |
 | 940 | [A crash went round the machines, and was never tried](bug-940-a-crash-went-round-the-machines.md) | fixed |
-| 941 | [A silent culprit never heard of its reset](bug-941-a-silent-culprit-never-heard-of-its-reset.md) | **open**, wholly or in part |
+| 941 | [A silent culprit never heard of its reset](bug-941-a-silent-culprit-never-heard-of-its-reset.md) | fixed |
 | 942 | [A switchover dropped a crash's trial](bug-942-a-switchover-dropped-a-crashs-trial.md) | fixed |
 | 950 | [Unmapping many scattered blocks stalled all clients](bug-950-many-gaps-stalled-clients.md) | fixed |
 | 951 | [Tracking by unmapping slows large reads](bug-951-unmapping-slows-large-reads.md) | **open**, wholly or in part |
 | 953 | [A file that differs by design costs failovers](bug-953-a-file-that-differs-by-design-costs-failovers.md) | fixed |
-| 954 | [A redial waits at a full table](bug-954-a-redial-waits-at-a-full-table.md) | **open**, wholly or in part |
+| 954 | [A redial waits at a full table](bug-954-a-redial-waits-at-a-full-table.md) | fixed |
 | 955 | [A wait for another program's lock passed for a hang](bug-955-a-wait-for-a-lock-passed-for-a-hang.md) | fixed |
-| 956 | [A long rehearsal blames the signal](bug-956-a-long-rehearsal-blames-the-signal.md) | **open**, wholly or in part |
+| 956 | [A long rehearsal blames the signal](bug-956-a-long-rehearsal-blames-the-signal.md) | fixed |
 | 910 | [A restart resets no waiting client](bug-910-a-restart-resets-no-waiting-client.md) | **open**, wholly or in part |
+| 1020 | [A lone primary that was short of memory stopped saving when a backup tried to join](bug-1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md) | fixed |
+| 1021 | [With storage, a takeover beside a slow etcd stalled clients for 3 to 5 s](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md) | fixed |
+| 1022 | [A rollback during the strike of a disk was never repaired](bug-1022-a-rollback-during-a-strike-was-never-repaired.md) | fixed |
+| 1030 | [Two stops at once both failed](bug-1030-two-stops-at-once-both-failed.md) | fixed |
+| 1031 | [`stop` hid an order to restart](bug-1031-stop-hid-an-order-to-restart.md) | fixed |
+| 1032 | [`init` made an added machine that did not fit the others](bug-1032-init-made-a-machine-that-did-not-fit.md) | fixed |
+| 1033 | [After a renaming, the only advice was to revive](bug-1033-a-renamed-machine-was-advised-to-revive.md) | fixed |
+| 1034 | [An answer of a deploy's trial left after a revival](bug-1034-a-trials-answer-left-after-a-revival.md) | fixed |
+| 1040 | [A deploy gave a stored memfd a new inode number](bug-1040-a-deploy-renumbered-a-stored-memfd.md) | fixed |
+| 1050 | [A fleet's pair misses a quick restart of etcd, and then can't lose a replica](bug-1050-a-fleet-misses-a-quick-restart-of-etcd.md) | **open**, wholly or in part |
+| 1060 | [A new runtime scaled the windows of old connections wrongly](bug-1060-a-new-runtime-scaled-old-windows-wrongly.md) | fixed |
+| 1061 | [The package lacked three examples](bug-1061-the-package-lacked-three-examples.md) | fixed |
+| 1070 | [The lab's `restart` waited for ever for a stop that had failed](bug-1070-the-labs-restart-waited-for-a-failed-stop.md) | fixed |
+| 1071 | [A signal was taken for another that had the same id](bug-1071-a-signal-was-taken-for-another.md) | fixed |
+| 666 | [The changelog lacked an upgrade step](bug-666-an-upgrade-step-was-missing.md) | fixed |
+| 960 | [An old disk served, though a spare that was only late had a later state](bug-960-only-a-late-spare-knew-of-a-later-state.md) | **open**, wholly or in part |
+| 961 | [A lost record could not be restored, though both replicas lived](bug-961-a-standby-that-missed-its-record.md) | fixed |
+| 970 | [`abreast signal` crashed in a fleet](bug-970-a-signal-crashed-its-command-in-a-fleet.md) | fixed |
+| 971 | [The certificate for etcd expired in silence](bug-971-the-certificate-for-etcd-expired-in-silence.md) | fixed |
+| 972 | [A fleet's warm spare was taken for a dropped backup](bug-972-a-warm-spare-was-taken-for-a-dropped-backup.md) | fixed |
+| 973 | [A place that a spare could not fill ended its copies of other pairs](bug-973-an-unfillable-place-ended-a-spares-copies.md) | **open**, wholly or in part |
+| 974 | [In a fleet, every alert ended an hour into a service's outage](bug-974-a-fleets-alert-ended-during-an-outage.md) | fixed |
+| 975 | [Bugs 975 and 976: with `when_alone = "pause"`, a server never came to listen](bug-975-a-server-that-could-not-serve-alone-never-listened.md) | fixed |
+| 980 | [An append by `RWF_APPEND` overwrote another machine's](bug-980-an-append-by-a-flag-overwrote-data.md) | **open**, wholly or in part |
+| 981 | [An open that may create its file gave `ESTALE`](bug-981-an-open-gave-estale.md) | fixed |
+| 982 | [An overload by costly requests had no note](bug-982-an-overload-by-costly-requests-had-no-note.md) | fixed |
+| 984 | [After both FINs, a connection still had a peer](bug-984-a-closed-connection-still-had-a-peer.md) | fixed |
+| 990 | [Once a mount has ended, `sendfile` serves its cached pages](bug-990-an-ended-mount-leaves-cached-pages.md) | **open**, wholly or in part |
+| 991 | [In an outage, reads queued at the hook](bug-991-reads-queued-at-the-hook.md) | fixed |
+| 992 | [A gathered write passed the limit on a file's size, and a later write was dropped](bug-992-a-gathered-write-passed-a-limit.md) | fixed |
+| 993 | [Through a mount, a read breaks the reader's own write lease](bug-993-a-read-breaks-the-readers-own-lease.md) | **open**, wholly or in part |
+| 994 | [A worker of `io_uring` was taken for its parent](bug-994-a-worker-was-taken-for-its-parent.md) | fixed |
+| 995 | [A switchover without a copy kept the backup's hang](bug-995-a-switchover-without-a-copy-kept-the-backups-hang.md) | fixed |
+| 996 | [A switchover without a copy stalled clients for over 2 s](bug-996-a-switchover-without-a-copy-stalled-clients.md) | fixed |
+| 997 | [A stopped service waits for its spare](bug-997-a-stopped-service-waits-for-its-spare.md) | **open**, wholly or in part |
+| 998 | [A power cut just after a slow takeover needs a revival](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md) | **open**, wholly or in part |

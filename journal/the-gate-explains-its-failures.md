@@ -114,3 +114,15 @@ A reviewer read the changed tests, and these objections are open:
 - `only_unwitnessed_disk_is_left`, and the exemption of every RST in `replays.cc`, are too wide. The first now demands that no replica lives, that the machine which waits has the one whole disk that counts, and that the arbiter really lacks its position. The second now covers only connections that have sent a crashing request.
 - The gate of rule 25 now catches three planted bugs before the oracle can. One should disable that gate too.
 - docs/promises.md still says that a healthy pair needs no arbiter, without the new exceptions.
+
+## The run on `52302525`
+
+It passed, in 35 minutes. The three planted bugs were aimed anew, and the plain build passes the same seeds. `spare_not_asked` and `notices_not_awaited` now revert etcd's members with their memory, and show in 241 of 600 and 25 of 1,500 seeds. `sick_standby_never_summoned` uses the fast timing, and shows in 18 of 200.
+`CTEST_LINE` reads a verdict of two lines. The upgrade's test passed 11 more runs and stays untraced, but the lab now says how a machine ended.
+The objections about rule 25's planted bugs and docs/promises.md are met. A reviewer of the later changes found three tests looser, and that is open:
+
+- The simulator's check of a sole disk trusts the product's own mark of bug 1021, and doesn't bound when that is set.
+- A fleet's random faults now wait out the moment that shows bug 1050, which has a marked test of its own.
+- `Shortages` with `--stored` can pass without meeting a shortage.
+
+`test_but_gets_no_file_that_another_user` would also pass if every `open` failed. Among 14 tests at a time, the SYN flood of `Hogs` once more missed its limit of memory, by 1 MiB.

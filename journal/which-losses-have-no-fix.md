@@ -36,3 +36,19 @@ A reviewer tried to refute each claim that no fix exists, by reading alone. Thos
 | 154 | When files and answers both differ, keep both guests and pause. |
 | 378 | Release what both agree on and both disks have synced, and let recovery heed the later disk. |
 | 671 | Use fanotify's `FAN_ACCESS_PERM`, or let a write wait briefly for mounts to drop their pages. |
+
+## A third review, at `5b49b6e5`
+
+A reviewer read the attempts that followed, and ran nothing. The arguments of 154 and 211, and the narrowed ones of 6, 7, 9 and 29, stand. That of 980 does not, since it leaves out AIO. The attempts at 7 (a second path) and 82 (a store in memory) worked, and were dropped as a feature and for their cost, so they are not failed attempts.
+
+| bug | neither proved nor tried |
+|---|---|
+| 6 | A checkpoint that the guest asks for, and a power cut |
+| 9 | A gateway that answers no pings but forwards, and clients' losses as evidence |
+| 29 | A virtual machine's generation ID |
+| 83 | A bounded wait for the kept record's sync |
+| 107 | Trains of probes between the replicas |
+| 154 | A lost file that the backup has not noticed |
+| 211 | A wait of 100 ms for etcd |
+| 641 | A deploy that returns while its build is still on trial |
+| 980 | Reading AIO's request while its caller sleeps, or refusing asynchronous writes at a stale end |
