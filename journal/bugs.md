@@ -444,3 +444,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 996 | [A switchover without a copy stalled clients for over 2 s](bug-996-a-switchover-without-a-copy-stalled-clients.md) | fixed |
 | 997 | [A stopped service waits for its spare](bug-997-a-stopped-service-waits-for-its-spare.md) | **open**, wholly or in part |
 | 998 | [A power cut just after a slow takeover needs a revival](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md) | **open**, wholly or in part |
+| 1160 | [A test failed its own client's dial](bug-1160-a-test-failed-its-own-clients-dial.md) | fixed |
