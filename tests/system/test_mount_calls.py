@@ -1,6 +1,8 @@
 """Each way to read and write a file gives on a mount what it gives on a local disk, with writers on two machines."""
 
+import contextlib
 import errno
+import glob
 import os
 import re
 import signal
@@ -8,6 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from lab import processes
 from lab.layout import ROOT
 from support.volumes import GUEST_USER, Program, VolumeTest, run
 
@@ -104,6 +107,12 @@ WRITES = [
     "os.copy_file_range(in_file({data}), file, 10, 0, {at})",
     "(os.lseek(file, {at}, 0), os.sendfile(file, in_file({data}), 0, 10))[1]",
 ]
+
+
+def link_of(path):
+    with contextlib.suppress(OSError):
+        return os.readlink(path)
+    return ""
 
 
 class AsOnADisk(VolumeTest):
@@ -358,11 +367,26 @@ class AsOnADisk(VolumeTest):
         with self.known_bug(993):
             self.assertEqual(found, [])
 
-    def test_sendfile_fails_once_the_mount_has_ended(self):
+    def test_sendfile_fails_once_the_mount_has_ended(self):  # bug 990
         _, reader, _ = self.start_programs()
         self.assertEqual(reader(CACHED_READS[0]), b"0")
         os.kill(self.mount_process("b"), signal.SIGKILL)
         self.lab.wait_for("the mount to end", lambda _: reader("os.fstat(file).st_size") == "ENOTCONN")
-        found = reader(CACHED_READS[0])
-        with self.known_bug(990):
-            self.assertEqual(found, "ENOTCONN")
+        for offset in 0, 1:
+            self.assertEqual(reader(f"os.sendfile(os.pipe()[1], file, {offset}, 1)"), "EPERM")
+
+    def test_so_do_those_that_it_was_asked_about_and_its_last_process_ends_with_the_last_file(self):  # bug 990
+        _, reader, _ = self.start_programs()
+        mount = self.mount_process("b")
+        _, denier = processes.family(processes.identify(mount))
+        run(reader, "from concurrent.futures import ThreadPoolExecutor; sink = os.pipe()[1]")
+        self.lab.fault("cut all")
+        reader.begin("set(ThreadPoolExecutor(20).map(answer, ['os.sendfile(sink, file, 0, 1)'] * 20))")
+        held = f"/proc/{mount}/task/*/fd/*"
+        self.lab.wait_for("the hook", lambda _: any(link_of(each).endswith("/cards") for each in glob.glob(held)))
+        os.kill(mount, signal.SIGKILL)
+        self.assertLessEqual(reader.result(), {"EPERM", "EIO", "ENOTCONN", "ECONNABORTED"})
+        self.lab.run_on("b", ["umount", "--lazy", "--no-canonicalize", str(self.volume)]).check_returncode()
+        self.assertEqual(reader("os.sendfile(sink, file, 0, 1)"), "EPERM")
+        reader.process.kill()
+        self.lab.wait_for("it to end", lambda _: not processes.is_alive(denier))

@@ -13,6 +13,7 @@
 #include "daemon/mount/cached_file.h"
 #include "daemon/mount/caller.h"
 #include "daemon/mount/mount_point.h"
+#include "daemon/mount/read_denier.h"
 
 namespace abreast::daemon {
 namespace {
@@ -31,6 +32,16 @@ Descriptor ask_for_events(const std::filesystem::path& volume, io::MountId mount
                          root.get(), "."),
            "have fanotify report its reads");
   return events;
+}
+
+Descriptor try_to_start_denier(const Descriptor& events, const std::filesystem::path& volume) {
+  try {
+    return start_read_denier(events);
+  } catch (const Error& error) {
+    spdlog::error("In {}, sendfile and splice will give stale bytes once this mount has ended. {}",
+                  volume.string(), error.what());
+    return {};
+  }
 }
 
 // Linux passes a status on but doesn't keep it, if it has kept another since it asked. That other
@@ -66,6 +77,7 @@ void ReadHook::run(const std::stop_token& stop, const std::filesystem::path& vol
   try {
     const Descriptor events = ask_for_events(volume, mount);
     const Descriptor stopped(or_throw(eventfd(0, EFD_CLOEXEC), "create an eventfd"));
+    const Descriptor denier = try_to_start_denier(events, volume);
     std::array<std::jthread, kReadsAtOnce> threads;
     for (std::jthread& thread : threads)
       thread = std::jthread(permit_reads, std::cref(events), std::cref(stopped));
