@@ -187,6 +187,16 @@ class Stopping(PowerCutTest):
             self.assertEqual(lab.restart(PROTECTED_WITHIN_S)["epoch"], before["epoch"] + 1)
             wait_steady(lab)
 
+    def test_the_next_start_needs_no_spare(self):  # bug 997
+        lab = self.start_lab(spares=1)
+        # The load keeps the replicas saving to their last moment.
+        with self.load_through_an_outage(lab, connections=10, rate=200, hw_share=0, trickle=0, patience=60):
+            before, running = lab.wait_warm(30), [lab.state().nodes[machine].process for machine in "abc"]
+            lab.output_of("a", "stop", "--yes")
+            processes.wait_until_gone(running, 10)
+            self.boot(lab, before["primary"], before["backup"])
+            lab.wait_new_epoch(before, SERVES_WITHIN_S)
+
     def test_the_labs_restart_waits_for_its_stop(self):
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)

@@ -90,6 +90,21 @@ class Restart(RestartTest):
         connection.sendall(b"INCR debits\r\n")
         self.assertIn(int(connection.recv(100)[1:]) - last, (1, 2))
 
+    def test_it_needs_no_spare_that_has_just_died(self):  # bug 1110
+        def keep_it_saving():
+            with contextlib.suppress(ConnectionError):
+                while client.sendall(b"1") or client.recv(100):
+                    pass
+
+        lab = self.start(obliging.COMMAND, spares=1)
+        before, client = lab.wait_warm(30), self.connect(lab, timeout_s=20)
+        [spare] = set("abc") - {before["primary"], before["backup"]}
+        lab.fault(f"kill {spare}")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(keep_it_saving)
+            self.restart(lab, before["primary"])
+        self.assertEqual(ask(self.connect(lab, timeout_s=20), "1"), 1)
+
     def test_it_ends_a_hang_of_both_twins_and_the_new_server_is_protected_like_any(self):
         lab = self.start(obliging.COMMAND, spares=1)
         client = self.open_ledger(lab)
