@@ -158,7 +158,7 @@ sim_catches(restarted_arbiter_believed "P5: . went on from an old record, though
 sim_catches(late_disk_not_awaited "P7: . serves from a disk that is too old"
   --runs 3000 --script ${aims}/old_disk_boots_first.script)
 sim_catches(sole_disk_unnoted "P7: ..s sole disk could lose unseen" --runs 500 --set stores=true)
-sim_catches(outrun_unnoted "P7: ..s sole disk could lose unseen"
+sim_catches(slow_arbiter_not_awaited "P7: ..s sole disk could lose unseen"
   --runs 300 --script ${aims}/takeover_with_slow_arbiter.script)
 sim_catches(rollback_skipped "P[1-4]" --runs 500 --set deploys=true)
 sim_catches(signal_confirmed_while_pairing "signal" --runs 10000 --set deploys=true --set machines=3

@@ -237,11 +237,6 @@ store::Position Arbiter::position_posted_by(const Host& host) const {
   return furthest;
 }
 
-bool Arbiter::is_outrun_by(const Host& host) const {
-  const auto notice = replica::decode_saved_notice(cluster_.states.back().saved.at(host.index()));
-  return notice && notice->is_outrun;
-}
-
 // `known` is what the writer had been told when it sent this.
 void Arbiter::write(const Host& host, const ArbiterRequest& request, const Told& known) {
   std::vector<State>& states = cluster_of(host).states;

@@ -474,7 +474,6 @@ void Oracle::check_is_on_disks(wire::Incarnation incarnation, const Stream& stre
   for (const auto& host : world_.hosts) {
     if (record_.disk_of(host->name()) == nullptr || !host->disk().is_intact()) continue;
     if (record_.counts_only(host->name()) && !world_.arbiter->may_have_forgotten() &&
-        !world_.arbiter->is_outrun_by(*host) &&
         world_.now() > record_changed_at_ + kOutputOfTwoDisksHasLeftAfter) {
       const GuestMemory* posted = host->disk().posted_image();
       world_.require(

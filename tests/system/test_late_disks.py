@@ -161,6 +161,19 @@ class LateDisks(PowerCutTest):
         status = lab.wait_for("a verdict", lambda now: now["serving"] or "has lost checkpoints" in lab.log("a"), 20)
         self.assertFalse(status["serving"])
 
+    def test_but_a_whole_one_does_though_etcd_was_slow_and_the_other_had_only_just_gone(self):  # bug 998
+        lab, count = self.start_counter()
+        wait_steady(lab)
+        FarArbiter(lab, "a", round_trip_s=0.2)
+        time.sleep(1.5)
+        lab.fault("kill b")
+        self.assertEqual(count(), 1)
+        self.assert_succeeds(lab.run_on("a", ["nft", "delete table ip far"]))  # its relay will lose power too
+        for words in ("kill all", "restart"):
+            lab.fault(words)
+        lab.wait_for("the service", lambda now: now["serving"], SERVES_WITHIN_S)
+        self.assertEqual(count(), 2)
+
     def leave_the_backup_behind(self, fault):
         """The primary answers alone and dies, and etcd goes back to where the backup left it."""
         lab, count = self.start_counter()

@@ -24,12 +24,6 @@ constexpr size_t kMaxUnanswered = 8;
 constexpr Duration kPartnerAnswersWithin = 500ms;
 // So a primary's last promise has run out before an operator can revive it.
 constexpr Duration kPrimarysPromiseLasts = 350ms;
-// A busy client's backlog takes about five round trips after a takeover. Beyond this, P3 has no
-// room for a write in each. One hiccup must not count, since an outrun disk can't come back by
-// itself.
-constexpr Duration kQuickWrite = 150ms;
-constexpr Duration kSlowAfter = 500ms;
-constexpr Duration kClientsCatchUpWithin = 2s;
 
 bool is_same_restoration(const Record& one, const Record& other) {
   return one.lineage == other.lineage && one.restoration == other.restoration;
@@ -113,15 +107,13 @@ void ArbiterSession::write() {
   }
   ask(std::move(request));
   unanswered_.at(last_request_id_).noted_batch = batch_to_note();
-  unanswered_.at(last_request_id_).notes_outrun = notice.is_outrun && notice.position.batch != 0;
 }
 
 SavedNotice ArbiterSession::saved_notice() const {
   const Record& written = next_ ? *next_ : record_;
   if (record_.primary == self_ && written.counts_only(partners_saved_.machine))
     return partners_saved_;
-  return {self_.name, record_.lineage, saved_, logged_batch_,
-          clocks_.now < outruns_until_ && written.counts_only(self_.name)};
+  return {self_.name, record_.lineage, saved_, logged_batch_};
 }
 
 uint64_t ArbiterSession::batch_to_note() const {
@@ -185,9 +177,7 @@ void ArbiterSession::vouch(const ArbiterReply& reply, const Asked& asked) {
   if (rival_ || doubts_answers_) return;
   vouched_at_ = std::max(vouched_at_, asked.at);
   noted_batch_ = std::max(noted_batch_, asked.noted_batch);
-  outrun_is_noted_ |= asked.notes_outrun;
   round_trip_ = clocks_.now - asked.at;
-  if (round_trip_ < kQuickWrite) quick_at_ = clocks_.now;
   answered_at_ = std::max(answered_at_, asked.at);
   if (reply.is_late) {
     if (clocks_.now > late_at_ + kReliableAgainAfter) first_late_at_ = clocks_.now;
@@ -296,8 +286,6 @@ void ArbiterSession::adopt(const Record& record, int64_t version) {
   if (record.epoch != record_.epoch) epoch_began_at_ = clocks_.now;
   lonely_writes_ = 0;
   noted_batch_ = 0;
-  outrun_is_noted_ = false;
-  was_in_pair_ |= record.backup.has_value();
   record_ = record;
   version_ = version;
   own_writes_ = is_alone() ? WriteCount(version) : WriteCount();
@@ -432,9 +420,6 @@ bool ArbiterSession::arbiter_answers() {
 
 void ArbiterSession::swap(Record next) {
   ABREAST_CHECK(!next_);
-  if (was_in_pair_ && record_.disks.size() > 1 && next.counts_only(self_.name) &&
-      clocks_.now > quick_at_ + kSlowAfter)
-    outruns_until_ = clocks_.now + kClientsCatchUpWithin;
   next_ = std::move(next);
   asked_at_ = Time::min();
 }

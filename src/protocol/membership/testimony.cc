@@ -77,7 +77,6 @@ void from_json(const nlohmann::json& json, SavedNotice& notice) {
   json.at("lineage").get_to(notice.lineage);
   json.at("position").get_to(notice.position);
   notice.logged_batch = json.value("logged", uint64_t{0});
-  notice.is_outrun = json.value("outrun", false);
   notice.unix_ms = json.value("unix_ms", int64_t{0});
 }
 
@@ -92,7 +91,6 @@ std::string encode_saved_notice(const SavedNotice& notice, uint64_t incarnation,
                          {"lineage", notice.lineage},
                          {"position", notice.position}};
   if (notice.logged_batch != 0) json["logged"] = notice.logged_batch;
-  if (notice.is_outrun) json["outrun"] = true;
   if (notice.unix_ms != 0) json["unix_ms"] = notice.unix_ms;
   return json_text(json);
 }

@@ -51,7 +51,6 @@ struct SavedNotice {
   uint64_t lineage = 0;
   store::Position position;   // of the checkpoint that its disk had synced
   uint64_t logged_batch = 0;  // likewise the last of its input log, if that led on from there
-  bool is_outrun = false;     // later answers may have left that no notice covers
   int64_t unix_ms = 0;        // when it was sent, if that is known
 };
 

@@ -164,8 +164,7 @@ bool Recovery::has_checkpoint() const {
 }
 
 StoredState Recovery::stored_state() const {
-  return {service().machine, found_.value().mark.position, logged_batch_, service().is_archive,
-          replica_.disk.last_synced()};
+  return {service().machine, found_.value().mark.position, logged_batch_, service().is_archive};
 }
 
 void Recovery::watch_load() {
