@@ -271,6 +271,34 @@ class LateDisks(PowerCutTest):
         lab.wait_for("two machines", lambda now: len([*filter(None, now["machines"].values())]) == 2)
         self.assertIn("the pair's spare is silent", lab.abreast(machine, "restore-record").stderr)
 
+    def go_on_beside_a_hung_disk(self, lab, count, forget):
+        """The backup's disk hangs as the primary dies. The spare then stays off."""
+        self.assertEqual(count(), 1)
+        wait_steady(lab)
+        before = lab.status()
+        with hung_disk(lab, before["backup"]):
+            for words in ("snapshot arbiter", "kill primary"):
+                lab.fault(words)
+            self.assertEqual(count(), 2)
+            lab.fault("kill all")
+        lab.fault(f"{forget} arbiter")
+        self.boot(lab, *MEMBERS, before["primary"], before["backup"])
+        lab.wait_for("two machines", lambda now: len([*filter(None, now["machines"].values())]) == 2, 20)
+        return before["primary"]
+
+    def test_the_spare_is_awaited_however_late_etcds_snapshot_was_taken(self):
+        lab, count = self.start_counter(spares=1)
+        lab.wait_warm(30)
+        self.go_on_beside_a_hung_disk(lab, count, "rollback")
+        with self.known_bug(960):
+            self.assert_stays_down(lab)
+
+    def test_and_by_a_restoration_though_it_was_cold(self):
+        lab, count = self.start_counter(spares=1, set="machine.warm_spare=false")
+        machine = self.go_on_beside_a_hung_disk(lab, count, "wipe")
+        with self.known_bug(960):
+            self.assertNotEqual(lab.abreast(machine, "restore-record").returncode, 0)
+
     def lose_a_replica_with_etcd(self, role, beforehand=lambda lab: None):
         """The other waits for that machine, and then nothing is lost. Gives the lab, and the other."""
         lab, count = self.start_counter()
