@@ -28,5 +28,5 @@ To watch the time of day would not narrow that: a reverted machine's clock is re
 **A pair asks etcd before each answer.** That is [the try for bug 211](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md#a-failed-try-a-pairs-answers-wait-for-etcd-too), which stalled clients for 2.2 and 3.2 s. It must also carry on once etcd is silent, and then two copies answer as before.
 
 **A lone primary without storage does.** Each answer waited for a write that was sent after it had been made. In one run each, on crowded cores, p50 went from 3.4 to 47 ms, and p99 from 41 to 110. No copy was made to test it, since no hypervisor was at hand.
-It was not kept. With a slow etcd the same wait stalled a storing replica's takeover for 3.3 to 5 s, and [the way out for that](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md) lets answers go ahead of etcd, which is this bug again. And each lone replica of a fleet would write to their common etcd without a pause.
+It was not kept. With a slow etcd the same wait stalled a storing replica's takeover for 3.3 to 5 s, and [the way out for that](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md) let answers go ahead of etcd, which was this bug again, until it was undone. And each lone replica of a fleet would write to their common etcd without a pause.
 So this half is a choice for P3 with a slow etcd, and not a proof that nothing could narrow it.

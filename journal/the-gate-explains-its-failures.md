@@ -77,7 +77,7 @@ The run was ended after its unit tests. Its system tests, but for `FiftyPairs`, 
 |---|---|
 | `VerifiedWarmSpare`, in an earlier run | [Bug 890](bug-890-a-standing-backlog-kept-the-spare-cold.md), which is fixed. |
 | Two of `Shortages` | [Bug 1020](bug-1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md), which is fixed. |
-| `SlowEtcd`, answers that come a little late | A stall of 3.3 s: [bug 1021](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md), which is fixed. |
+| `SlowEtcd`, answers that come a little late | A stall of 3.3 s: [bug 1021](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md), whose fix was undone. |
 
 ## Seeds that were not traced
 
@@ -121,7 +121,7 @@ It passed, in 35 minutes. The three planted bugs were aimed anew, and the plain 
 `CTEST_LINE` reads a verdict of two lines. The upgrade's test passed 11 more runs and stays untraced, but the lab now says how a machine ended.
 The objections about rule 25's planted bugs and docs/promises.md are met. A reviewer of the later changes found three tests looser, and that is open:
 
-- The simulator's check of a sole disk trusts the product's own mark of bug 1021, and doesn't bound when that is set.
+- The simulator's check of a sole disk trusts the product's own mark of bug 1021, and doesn't bound when that is set. Since then [the mark is gone](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md), and so is the check's exception.
 - A fleet's random faults now wait out the moment that shows bug 1050, which has a marked test of its own.
 - `Shortages` with `--stored` can pass without meeting a shortage.
 
