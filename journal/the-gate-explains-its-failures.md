@@ -125,4 +125,4 @@ The objections about rule 25's planted bugs and docs/promises.md are met. A revi
 - A fleet's random faults now wait out the moment that shows bug 1050, which has a marked test of its own.
 - `Shortages` with `--stored` can pass without meeting a shortage.
 
-`test_but_gets_no_file_that_another_user` would also pass if every `open` failed. Among 14 tests at a time, the SYN flood of `Hogs` once more missed its limit of memory, by 1 MiB.
+`test_but_gets_no_file_that_another_user` would also have passed if every `open` failed. It now also has two users create one name at once, and demands that the maker gets the file, and the other `EACCES` unless the mode lets it in. Among 14 tests at a time, the SYN flood of `Hogs` once more missed its limit of memory, by 1 MiB.
