@@ -445,3 +445,6 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 997 | [A stopped service waits for its spare](bug-997-a-stopped-service-waits-for-its-spare.md) | **open**, wholly or in part |
 | 998 | [A power cut just after a slow takeover needs a revival](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md) | **open**, wholly or in part |
 | 1160 | [A test failed its own client's dial](bug-1160-a-test-failed-its-own-clients-dial.md) | fixed |
+| 1080 | [A failure during a restart lost the resets](bug-1080-a-failure-during-a-restart-lost-the-resets.md) | fixed |
+| 1110 | [A restart waited for a spare that had just died](bug-1110-a-restart-waited-for-a-dead-spare.md) | fixed |
+| 1120 | [An asynchronous write that failed cut off other machines' bytes](bug-1120-a-failed-asynchronous-write-cut-the-file.md) | fixed |

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import socket
 import tempfile
 import threading
 import time
@@ -209,6 +210,30 @@ class WithTheLog(RestartTest):
                 self.connect(lab, timeout_s=0.5)
             self.assertIn("the old one is back", restart.result().stderr)
         self.debit(client, range(3))
+
+    def test_waiting_clients_are_reset_though_the_power_fails_before_a_server_that_dials_listens(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        dial = "socket.create_connection(('198.18.0.1', 7001)).recv(1)"
+        start = f"import os, socket; os.listdir('{folder}') and {dial}"
+        lab = self.start([*obliging.COMMAND[:-1], start + obliging.SERVER], 'outbound.allow=["198.18.0.1/32"]')
+        with lab.inside("clients"):
+            issuer = self.enterContext(socket.create_server(("198.18.0.1", 7001)))
+        issuer.settimeout(20)
+        clients = [self.connect(lab, timeout_s=10) for _ in range(20)]
+        for client in clients:
+            self.assertEqual(ask(client, "1"), 1)
+        os.mkdir(f"{folder}/dial")
+        with ThreadPoolExecutor() as pool:
+            restart = pool.submit(lab.abreast, "b", "restart", "--yes", "--timeout", "30")
+            link = self.enterContext(issuer.accept()[0])
+            lab.fault("kill all")
+            lab.fault("restart")
+            link.sendall(b"!")
+            restart.result()
+        lab.wait_protected(30)
+        for client in clients:
+            self.assertRaises(ConnectionResetError, client.recv, 1)
 
     def test_a_server_that_may_not_serve_alone_has_its_timers_until_it_listens(self):
         folder = self.enterContext(tempfile.TemporaryDirectory())

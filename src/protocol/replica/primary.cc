@@ -227,7 +227,9 @@ void Primary::stop_releasing() {
 // The guest has forgotten their connections, and so can't send them again itself.
 void Primary::repeat_resets() {
   auto is_in_use = [&](const wire::Tuple& tuple) { return guest_.rewriter().has(tuple); };
-  if (has_listened_) replica_.recent_resets.send_owed(replica_.clocks.now, is_in_use);
+  // Once the new server is saved, the old one can't come back to its clients.
+  if (has_listened_ || saves_alone() || has_cut())
+    replica_.recent_resets.send_owed(replica_.clocks.now, is_in_use);
   for (const lockstep::Report& reset :
        replica_.recent_resets.take_repeats(replica_.clocks.now, is_in_use)) {
     replica_.outflow.gate().cover(guest_.consumed() + 1 + reset.batches_ahead);
