@@ -81,11 +81,13 @@ void Canvass::advance() {
     rounds_.clear();
     doubted_since_.reset();
     yielded_under_.reset();
+    watch_.forget();
     return note_in_touch(now);  // a spare has nothing that could be stale
   }
   note_in_touch(session_->vouched_at());
   if (yields_to_disk()) yielded_under_ = session_->record();
   inspect_members();
+  watch_members();
   while (!rounds_.empty() && rounds_.front().asked_at + kForgetAfter < now) rounds_.pop_front();
   const bool is_held_back = session_->is_held_back();
   const bool arbiter_is_back = !std::exchange(was_held_back_, is_held_back) && is_held_back;
@@ -143,6 +145,7 @@ void Canvass::note_term_of_write(const std::string& term) {
   for (Inspection& each : inspections_) {
     if (is_new) each.due_at = clocks_.now;
   }
+  watch_.on_write_answered();
   if (!is_new || !has_partner() || has_found_nobody()) return;
   doubted_since_ = clocks_.now;
   session_->doubt_answers(true);
@@ -160,6 +163,12 @@ void Canvass::inspect_members() {
   ask_member(ArbiterRequest::Kind::kInspect, due - inspections_.begin());
   *due = {last_request_id_, clocks_.now, clocks_.now + kInspectEvery, due->retry_after};
   may_inspect_at_ = clocks_.now + kInspectionTakes;
+}
+
+void Canvass::watch_members() {
+  if (!has_partner()) return watch_.forget();
+  watch_.advance(addresses_, /*is_inspecting=*/clocks_.now < may_inspect_at_, in_touch_at_);
+  if (watch_.wants_write()) session_->touch_now();
 }
 
 void Canvass::ask_member(ArbiterRequest::Kind kind, size_t member) {
@@ -198,6 +207,7 @@ Canvass::Round* Canvass::answer_in_round(uint64_t id) {
 bool Canvass::on_reply(const ArbiterReply& reply) {
   addresses_ = reply.members;
   members_ = reply.cluster_size == SIZE_MAX ? addresses_ : reply.cluster_size;
+  if (watch_.on_reply(reply)) return true;
   const bool succeeded = reply.outcome != ArbiterReply::Outcome::kUnknown;
   if (succeeded && term_ != reply.term) term_differed_at_ = clocks_.now;
   if (succeeded && (std::exchange(term_, reply.term) != reply.term || reply.term_may_recur))

@@ -20,6 +20,7 @@
 #include "protocol/environment/settings.h"
 #include "protocol/membership/arbiter_session.h"
 #include "protocol/membership/member_lives.h"
+#include "protocol/membership/member_watch.h"
 
 namespace abreast::replica {
 
@@ -52,6 +53,8 @@ class Canvass {
   bool on_reply(const ArbiterReply& reply);
   void on_testimony(uint64_t id, const std::optional<Testimony>& testimony);
 
+  // If the other replica were lost now, this one might have to wait for it.
+  bool may_have_missed_restart() const { return watch_.may_have_missed_restart(); }
   // The other replica is silent. And another has served, or too few members answer to make up for
   // those that may have forgotten.
   bool lacks_proof() const;
@@ -109,6 +112,7 @@ class Canvass {
   bool has_partner() const;
   void post(const Testimony& notice);
   void inspect_members();
+  void watch_members();
   void ask_member(ArbiterRequest::Kind kind, size_t member);
   void ask_everybody();
   void heed(const ArbiterReply& recall, Round& round);
@@ -142,6 +146,7 @@ class Canvass {
   std::vector<Inspection> inspections_;  // the last of each member
   Time may_inspect_at_{};
   MemberLives lives_;
+  MemberWatch watch_{environment_, clocks_, last_request_id_, settings_.touch_interval};
   Time in_touch_at_ = Time::min();
   Time announced_at_ = Time::min();
   Time members_vouched_at_ = Time::min();

@@ -448,6 +448,49 @@ TEST_F(RestartedMembersTest, BackupTakesOverIfMostStayedUpHoweverLongTheGap) {
   EXPECT_TRUE(serves_within('B', 2s));
 }
 
+// They write to the arbiter as seldom as a fleet's replicas do.
+class SeldomWritersTest : public LostRecordTest {
+ protected:
+  SeldomWritersTest() : LostRecordTest({.touch_interval = 2s}) {}
+
+  bool says_protected() { return a().status().is_protected || b().status().is_protected; }
+
+  // Bug 1050. No write of the survivor's falls into the outage.
+  void outlives_the_other_after_a_quick_restart(char survivor) {
+    ScriptedEnvironment& machine = pair.machine(survivor);
+    pair.run(3s);
+    const int64_t writes = pair.arbiter.tallies[std::string(1, survivor)];
+    ASSERT_TRUE(pair.run_until(
+        [&] { return pair.arbiter.tallies[std::string(1, survivor)] > writes; }, 3s));
+    machine.arbiter_cut = true;
+    pair.run(400ms);
+    EXPECT_FALSE(says_protected());
+    pair.arbiter.term = "after a restart";
+    pair.arbiter.lives.fill(MemberLife{"later"});
+    machine.arbiter_cut = false;
+    ASSERT_TRUE(pair.run_until([&] { return says_protected(); }, 500ms));
+    pair.kill(survivor == 'A' ? 'B' : 'A');
+    pair.run(1s);
+    EXPECT_EQ(ask("again"), "again");
+  }
+};
+
+TEST_F(SeldomWritersTest, PrimaryThatSaysProtectedAfterAQuickRestartOutlivesItsBackup) {
+  outlives_the_other_after_a_quick_restart('A');
+}
+
+TEST_F(SeldomWritersTest, BackupThatSaysProtectedAfterAQuickRestartOutlivesItsPrimary) {
+  outlives_the_other_after_a_quick_restart('B');
+}
+
+TEST_F(SeldomWritersTest, OneLostMemberCostsNeitherProtectionNorFurtherWrites) {
+  pair.run(1s);
+  pair.arbiter.lacks_member = true;
+  const int64_t version = pair.arbiter.version;
+  EXPECT_FALSE(pair.run_until([&] { return !a().status().is_protected; }, 10s));
+  EXPECT_LE(pair.arbiter.version, version + 10);
+}
+
 // All that a replica can ask is one member.
 class BalancerTest : public LostRecordTest {
  protected:
