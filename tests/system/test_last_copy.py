@@ -64,14 +64,15 @@ class Shortages(LastCopyTest):
 
     cores = 8  # With fewer, a join finds the stacks for its threads within the lowest limit.
 
-    def raise_until_joined(self, lab, kind, limits):
+    def raise_until_joined(self, lab, kind, limits, may_fit=False):
         pid = lab.state().nodes["a"].process[0]
         most = resource.prlimit(pid, kind)[1]
         resource.prlimit(pid, kind, (limits[0], most))
         lab.fault("restart")
-        # With storage, what the thread that saves gives back may be enough for a join.
-        has_fitted = lambda now: now["protected"] and now["storage"]["disks_that_count"]
-        lab.wait_for("the reason", lambda now: re.search("could not join|can join", lab.log("a")) or has_fitted(now))
+        lab.wait_for(
+            "the reason",
+            lambda now: re.search("could not join|can join", lab.log("a")) or (may_fit and now["protected"]),
+        )
         for limit in limits:
             resource.prlimit(pid, kind, (limit, most))
             time.sleep(0.4)  # for a few tries
@@ -84,6 +85,9 @@ class Shortages(LastCopyTest):
 
     def start_never_joined(self, **options):
         """A first join needs the most: it also sets up the tracking of writes."""
+        # A thread that saves would otherwise have helpers, whose stacks are now and then enough for a join.
+        if self.storage != "none":
+            options.setdefault("set", ["machine.spin_us=0"])
         lab = self.start_lab(unstarted=True, **options)
         with State.edit(lab.layout) as state:
             power.restart(state, ["a"])
@@ -113,7 +117,7 @@ class Shortages(LastCopyTest):
 
     def test_with_storage_a_joiner_does_not_cost_it_the_thread_that_saves(self):  # bug 1020
         lab, process = self.start_never_joined(storage=None, set=["machine.spin_us=20"])  # so it has helpers
-        self.raise_until_joined(lab, resource.RLIMIT_DATA, [self.bytes_of(process, "VmData")] * 3)
+        self.raise_until_joined(lab, resource.RLIMIT_DATA, [self.bytes_of(process, "VmData")] * 3, may_fit=True)
 
 
 class LockedMemory(LastCopyTest):
