@@ -122,7 +122,7 @@ It passed, in 35 minutes. The three planted bugs were aimed anew, and the plain 
 The objections about rule 25's planted bugs and docs/promises.md are met. A reviewer of the later changes found three tests looser, and that is open:
 
 - The simulator's check of a sole disk trusts the product's own mark of bug 1021, and doesn't bound when that is set. Since then [the mark is gone](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md), and so is the check's exception.
-- A fleet's random faults now wait out the moment that shows bug 1050, which has a marked test of its own.
-- `Shortages` with `--stored` can pass without meeting a shortage.
+- A fleet's random faults now wait out the moment that shows bug 1050, which has a marked test of its own. **Mended:** that bug is fixed, and the wait is gone.
+- `Shortages` with `--stored` can pass without meeting a shortage. **Mended:** [it demands the reason again](bug-1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md).
 
 `test_but_gets_no_file_that_another_user` would also have passed if every `open` failed. It now also has two users create one name at once, and demands that the maker gets the file, and the other `EACCES` unless the mode lets it in. Among 14 tests at a time, the SYN flood of `Hogs` once more missed its limit of memory, by 1 MiB.

@@ -448,6 +448,23 @@ TEST_F(RestartedMembersTest, BackupTakesOverIfMostStayedUpHoweverLongTheGap) {
   EXPECT_TRUE(serves_within('B', 2s));
 }
 
+// Bug 1140. The restart falls between two writes, and the backup dies before the next.
+TEST_F(RestartedMembersTest, PairThatSaysProtectedJustAfterAQuickRestartOutlivesItsBackup) {
+  pair.run(3s);
+  const int64_t writes = pair.arbiter.tallies["A"];
+  ASSERT_TRUE(pair.run_until([&] { return pair.arbiter.tallies["A"] > writes; }));
+  a().arbiter_cut = b().arbiter_cut = true;
+  pair.run(400ms);
+  pair.arbiter.term = "after a restart";
+  pair.arbiter.lives.fill(MemberLife{"later"});
+  a().arbiter_cut = b().arbiter_cut = false;
+  ASSERT_TRUE(pair.run_until([&] { return a().status().is_protected; }));
+  pair.kill('B');
+  pair.run(1s);
+  const bool serves = serves_within('A', 1s);
+  support::known_bug(1140, [&] { EXPECT_TRUE(serves); });
+}
+
 // They write to the arbiter as seldom as a fleet's replicas do.
 class SeldomWritersTest : public LostRecordTest {
  protected:
