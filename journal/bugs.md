@@ -409,7 +409,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 956 | [A long rehearsal blames the signal](bug-956-a-long-rehearsal-blames-the-signal.md) | fixed |
 | 910 | [A restart resets no waiting client](bug-910-a-restart-resets-no-waiting-client.md) | **open**, wholly or in part |
 | 1020 | [A lone primary that was short of memory stopped saving when a backup tried to join](bug-1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md) | fixed |
-| 1021 | [With storage, a takeover beside a slow etcd stalled clients for 3 to 5 s](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md) | fixed |
+| 1021 | [With storage, a takeover beside a slow etcd stalled clients for 3 to 5 s](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md) | **open**, wholly or in part |
 | 1022 | [A rollback during the strike of a disk was never repaired](bug-1022-a-rollback-during-a-strike-was-never-repaired.md) | fixed |
 | 1030 | [Two stops at once both failed](bug-1030-two-stops-at-once-both-failed.md) | fixed |
 | 1031 | [`stop` hid an order to restart](bug-1031-stop-hid-an-order-to-restart.md) | fixed |
@@ -443,8 +443,9 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 995 | [A switchover without a copy kept the backup's hang](bug-995-a-switchover-without-a-copy-kept-the-backups-hang.md) | fixed |
 | 996 | [A switchover without a copy stalled clients for over 2 s](bug-996-a-switchover-without-a-copy-stalled-clients.md) | fixed |
 | 997 | [A stopped service waits for its spare](bug-997-a-stopped-service-waits-for-its-spare.md) | **open**, wholly or in part |
-| 998 | [A power cut just after a slow takeover needs a revival](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md) | **open**, wholly or in part |
+| 998 | [A power cut just after a slow takeover needs a revival](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md) | fixed |
 | 1160 | [A test failed its own client's dial](bug-1160-a-test-failed-its-own-clients-dial.md) | fixed |
 | 1080 | [A failure during a restart lost the resets](bug-1080-a-failure-during-a-restart-lost-the-resets.md) | fixed |
 | 1110 | [A restart waited for a spare that had just died](bug-1110-a-restart-waited-for-a-dead-spare.md) | fixed |
 | 1120 | [An asynchronous write that failed cut off other machines' bytes](bug-1120-a-failed-asynchronous-write-cut-the-file.md) | fixed |
+| 1094 | [A new service that pauses could not dial before it listened](bug-1094-a-new-service-that-pauses-could-not-dial.md) | fixed |

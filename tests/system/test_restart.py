@@ -51,6 +51,12 @@ class RestartTest(ServerTest):
         for client in clients:
             self.assertRaises(ConnectionResetError, client.recv, 1)
 
+    def issuer(self, lab):
+        with lab.inside("clients"):
+            listener = self.enterContext(socket.create_server(("198.18.0.1", 7001)))
+        listener.settimeout(20)
+        return listener
+
     def open_ledger(self, lab):
         client = self.connect(lab, timeout_s=20)
         self.assertEqual(ask(client, "ledger"), "NameError")
@@ -163,7 +169,7 @@ class Restart(RestartTest):
         self.debit(client, range(3))
 
 
-class WithTheLog(RestartTest):
+class WithTheDefaultStorage(RestartTest):
     storage = None
     cores = 4
 
@@ -217,9 +223,7 @@ class WithTheLog(RestartTest):
         dial = "socket.create_connection(('198.18.0.1', 7001)).recv(1)"
         start = f"import os, socket; os.listdir('{folder}') and {dial}"
         lab = self.start([*obliging.COMMAND[:-1], start + obliging.SERVER], 'outbound.allow=["198.18.0.1/32"]')
-        with lab.inside("clients"):
-            issuer = self.enterContext(socket.create_server(("198.18.0.1", 7001)))
-        issuer.settimeout(20)
+        issuer = self.issuer(lab)
         clients = [self.connect(lab, timeout_s=10) for _ in range(20)]
         for client in clients:
             self.assertEqual(ask(client, "1"), 1)
@@ -234,6 +238,16 @@ class WithTheLog(RestartTest):
         lab.wait_protected(30)
         for client in clients:
             self.assertRaises(ConnectionResetError, client.recv, 1)
+
+    def test_a_new_service_that_may_not_serve_alone_can_dial_before_it_listens(self):
+        dial = "import socket; socket.create_connection(('198.18.0.1', 7001)).recv(1)"
+        settings = ["service.when_alone=pause", 'outbound.allow=["198.18.0.1/32"]']
+        lab = self.start([*obliging.COMMAND[:-1], dial + obliging.SERVER], *settings, unstarted=True)
+        issuer = self.issuer(lab)
+        lab.fault("restart")
+        self.enterContext(issuer.accept()[0]).sendall(b"!")
+        lab.wait_for("service", lambda status: status["protected"] and status["serving"], 20)
+        self.assertEqual(ask(self.connect(lab), "1"), 1)
 
     def test_a_server_that_may_not_serve_alone_has_its_timers_until_it_listens(self):
         folder = self.enterContext(tempfile.TemporaryDirectory())

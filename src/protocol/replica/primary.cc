@@ -384,7 +384,7 @@ void Primary::on_guest_output(const Output& output) {
     owed_batch_ = wire::Batch::kResend;
   if (!has_listened_ && (output.report.is_datagram() ||
                          (output.report.has(wire::kSyn) && !output.report.has(wire::kAck))))
-    way_back_ends_at_ = Time::min();
+    has_dialled_ = true;
   replica_.recent_resets.note(output.report, replica_.clocks.now);
   if (replica_.crash_trial.is_under_way()) replica_.crash_trial.on_output(output.report);
   if (before_our_time && output.report.kind != lockstep::Report::Kind::kClosed) return;
