@@ -45,6 +45,11 @@ set(hang_without_arbiter ${twin_is_kept} --set "writers=one hangs without the ar
 sim_test(racing_writers ${racing_writers} --runs 300)
 sim_test(hanging_writer ${hanging_writer} --runs 300)
 sim_test(hang_without_arbiter ${hang_without_arbiter} --runs 300)
+set(aims ${CMAKE_CURRENT_SOURCE_DIR}/aims)
+sim_test(missed_standby --script ${aims}/missed_standby.script --runs 200)
+set(lossy_card --script ${aims}/card_loses_some_ip.script)
+sim_test(lossy_backup_and_limited_pings ${lossy_card} --runs 200)
+sim_test(lossy_primary_and_limited_pings ${lossy_card} --set sickness.victim=primary --runs 200)
 sim_test(replays_exactly --runs 250 --twice)
 # It fails too if these don't reach each step of the controller's ladder, and each of its reasons.
 sim_test(overload --overload --runs 600)
@@ -65,7 +70,6 @@ add_test(NAME sim_mark_hides_no_wrong_byte COMMAND ${when_idle} ${PROJECT_SOURCE
 set_tests_properties(sim_mark_hides_no_wrong_byte PROPERTIES
   PASS_REGULAR_EXPRESSION "P1: port [0-9]+ was sent .*1 FAILED TEST")
 
-set(aims ${CMAKE_CURRENT_SOURCE_DIR}/aims)
 # Neither a spare nor a disk then makes up for a wrong verdict.
 set(bare_pair --set machines=2 --set stores=false --set pause_when_alone=false)
 
@@ -141,6 +145,8 @@ sim_catches(stopped_guest_discarded "P6: . threw away"
   --runs 20000 --script ${aims}/stopped_guest.script)
 sim_catches(unread_heartbeat_believed "clock" --runs 9000)
 sim_catches(stale_record_restored "P5: . won epoch" --runs 9000)
+sim_catches(standby_keeps_earlier_record "restore: "
+  --runs 200 --script ${aims}/missed_standby.script)
 sim_catches(testimony_ignored "P5: . went on from an old record, though a machine"
   --runs 20000 --script ${aims}/snapshot.script)
 sim_catches(later_record_forgotten "P5: . went on from an old record, though a machine"
@@ -196,6 +202,9 @@ sim_catches(arp_proves_a_card "P6: a single fault lost" --runs 60000 --sick ${ba
 sim_catches(late_answer_excuses_pings "P6: a single fault lost"
   --runs 1000 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/failed_card/late_answer.script)
 sim_catches(backups_ip_untested "P6: a single fault lost" --runs 60000 --sick ${bare_pair})
+sim_catches(hairpins_not_sent "P6: a single fault lost" --runs 200 ${lossy_card})
+sim_catches(lost_hairpins_overlooked "P6: a single fault lost"
+  --runs 200 ${lossy_card} --set sickness.victim=primary)
 sim_catches(dying_primary_copied "(P3: session [0-9]+ was reset|P6: a single fault lost)"
   --runs 30000 --sick)
 sim_catches(failing_twin_protects "protected: the disk" --runs 30000 --sick)

@@ -240,6 +240,8 @@ void Oracle::check_reason(const replica::Record& record) {
 // Everyone's connections are about to be reset, which they need not wait for.
 void Oracle::on_revival() {
   world_.require(world_.faults->may_overlap(), "P3: a single fault led to a revival");
+  world_.require(!world_.scenario.needs_no_revival,
+                 "restore: a state was revived, though both replicas could vouch for the record");
   world_.count("revivals of a state that could not be proved the latest");
   revived_in_epoch_ = record_.epoch;
   for (auto& [incarnation, stream] : streams_) stream.predates_revival = !stream.bytes.empty();
