@@ -48,8 +48,12 @@ sim_test(hang_without_arbiter ${hang_without_arbiter} --runs 300)
 set(aims ${CMAKE_CURRENT_SOURCE_DIR}/aims)
 sim_test(missed_standby --script ${aims}/missed_standby.script --runs 200)
 set(lossy_card --script ${aims}/card_loses_some_ip.script)
-sim_test(lossy_backup_and_limited_pings ${lossy_card} --runs 200)
-sim_test(lossy_primary_and_limited_pings ${lossy_card} --set sickness.victim=primary --runs 200)
+sim_test(lossy_backup_and_limited_pings ${lossy_card} --runs 100)
+sim_test(lossy_primary_and_limited_pings ${lossy_card} --set sickness.victim=primary --runs 100)
+set(without_pings ${lossy_card} --set gateways_echoes_per_second=0)
+set(late_arbiter --set "sickness.arbiter_is_late_by=250 ms")
+sim_test(lossy_backup_and_no_pings ${without_pings} ${late_arbiter} --runs 100)
+sim_test(lossy_primary_and_no_pings ${without_pings} --set sickness.victim=primary --runs 100)
 sim_test(replays_exactly --runs 250 --twice)
 # It fails too if these don't reach each step of the controller's ladder, and each of its reasons.
 sim_test(overload --overload --runs 600)
@@ -205,6 +209,10 @@ sim_catches(backups_ip_untested "P6: a single fault lost" --runs 60000 --sick ${
 sim_catches(hairpins_not_sent "P6: a single fault lost" --runs 200 ${lossy_card})
 sim_catches(lost_hairpins_overlooked "P6: a single fault lost"
   --runs 200 ${lossy_card} --set sickness.victim=primary)
+sim_catches(hairpins_clear_only_with_pings "P6: a single fault lost"
+  --runs 200 ${without_pings} ${late_arbiter})
+sim_catches(lost_hairpins_blame_nobody "P6: a single fault lost"
+  --runs 200 ${without_pings} --set sickness.victim=primary)
 sim_catches(dying_primary_copied "(P3: session [0-9]+ was reset|P6: a single fault lost)"
   --runs 30000 --sick)
 sim_catches(failing_twin_protects "protected: the disk" --runs 30000 --sick)

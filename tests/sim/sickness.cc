@@ -139,7 +139,7 @@ void Sickness::afflict(int change) {
 void Sickness::hold_up_arbiter(const Host& host) {
   int& cuts = world_.arbiter_cuts.at(host.index());
   ++cuts;
-  world_.scheduler.after(kArbiterIsHeldUpFor, [&cuts] { --cuts; });
+  world_.scheduler.after(choose("arbiter_is_late_by", kArbiterIsHeldUpFor), [&cuts] { --cuts; });
 }
 
 void Sickness::stutter(Duration stopped, Duration running) {
