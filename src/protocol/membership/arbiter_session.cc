@@ -382,7 +382,7 @@ bool ArbiterSession::on_testimony(const Testimony& testimony) {
       theirs.restoration >= record_.restoration)
     give_up_on_record();
   if (has_missed_place_as_standby(testimony)) {
-    const Trust trust = trust_;
+    const Trust trust = forked_ ? Trust::kRolledBack : trust_;
     adopt(theirs, version_);
     trust_ = trust;
   }
@@ -399,7 +399,9 @@ bool ArbiterSession::on_testimony(const Testimony& testimony) {
 // replica's own, or an operator's revival, must first run its course.
 bool ArbiterSession::has_missed_place_as_standby(const Testimony& partners) const {
   const Record& theirs = partners.record.value();
-  return trust_ != Trust::kSound && !forked_ && partners.has_lost_record &&
+  // That very record passes for another history's, if it was read only after the loss was known.
+  const bool is_only_branch = !forked_ || (theirs == found() && !saw_other_branch_ && !has_copy_);
+  return trust_ != Trust::kSound && is_only_branch && partners.has_lost_record &&
          theirs.lineage == record_.lineage && theirs.is_later_than(record_) &&
          theirs.primary == partners.witness && theirs.stands_by(self_) &&
          unanswered_writes() == 0 && !is_inquired_of();

@@ -815,6 +815,20 @@ TEST_F(MissedStandbyTest, PrimaryThatDroppedItsBackupRestoresARecordThatWasRolle
   expect_only_winner_restores(a(), b());
 }
 
+TEST_F(MissedStandbyTest, AlsoIfTheLoserHasReadThatRecordOnlyAfterTheLoss) {
+  leave_behind(a());
+  const ScriptedArbiter with_standby = std::exchange(pair.arbiter, {});
+  pair.run(2s);
+  b().frozen = true;
+  a().frozen = false;
+  pair.run(2s);
+  pair.arbiter = with_standby;
+  pair.run(2s);
+  b().frozen = false;
+  pair.run(2s);
+  expect_only_winner_restores(b(), a());
+}
+
 TEST_F(MissedStandbyTest, LoserKeepsItsPromiseThoughTheArbiterShowsThatRecordAgain) {
   leave_behind(a());
   const ScriptedArbiter with_standby = std::exchange(pair.arbiter, {});
