@@ -68,6 +68,15 @@ class LostRecordTest : public support::PairFixture {
   }
 };
 
+TEST_F(LostRecordTest, PrimaryRestoresTheRecordThoughItsBackupHasRebooted) {
+  const std::string kept = b().kept_record();
+  pair.arbiter = {};
+  boot_with(kept, 'B');
+  pair.run(4s);
+  const bool is_restored = is_restored_from(a());
+  support::known_bug(1104, [&] { EXPECT_TRUE(is_restored); });
+}
+
 TEST_F(LostRecordTest, PrimaryRepairsNoArbiterThatItsBackupDoesNotShare) {
   const ScriptedArbiter snapshot = pair.arbiter;
   pair.run(1s);
