@@ -51,9 +51,11 @@ On the real programs, with two machines, the default storage and 5,000 requests 
 | the primary takes in | it yields within 5 s, as it is | with the trains |
 |---|---|---|
 | 3 Mbit/s | 0 of 3 | 3 of 6, after 0.5 to 0.6 s |
-| 1 Mbit/s | not run | 2 of 4, after 1.8 and 1.9 s. In one more it dropped its sound backup |
+| 1 Mbit/s | not run | 2 of 4, after 1.8 and 1.9 s, perhaps by the gateway's trains. In one more it dropped its sound backup |
 | 3 Mbit/s, on an overlay | not run | 0 of 1, since no train is sent there |
 
 A train that passes gives the speed well: 3,197 us for a frame at 3 Mbit/s. But the queue before a slow card is soon full of the clients' packets, and then has room only for small frames. In the four failures on one Ethernet that were logged, 0 to 3 of a train's 16 large frames arrived while the card was slow, against 1 to 16 of the small.
 So the probe works by luck, or before the queue has filled, and the bug stays in half of the runs. To take the loss of large frames for the sign would take any full queue for a slow card, which is what the first two attempts did.
 It adds 20 kB to each train, at a card that is overloaded already, and a field to each heartbeat. It was not kept, and whether it changes roles under mere load was not measured.
+
+In one of the three runs without the trains, the busiest of 200 connections got no answer for 30 s, though the card was fast again after 5. That was not traced. In later runs clients' timers had backed off to several seconds.
