@@ -483,6 +483,22 @@ nameless.write(b'x' * (2 << 20)); os.remove('nameless')
         self.cut_power(lab)
         self.assertEqual(ask(client, survey), before)
 
+    def test_one_that_the_new_build_leaves_alone_does_not_count_as_its_memory(self):  # bug 1090
+        volume = f'guest.volumes=["{self.root}"]'
+        lab = self.start_lab(guest=obliging.COMMAND, set=[volume, "guest.memory_mib=128"])
+        for number in range(3):
+            client = self.connect(lab, 30)
+            self.assertEqual(ask(client, "len(bytes(70 << 20))"), 70 << 20)
+            segment = (
+                f"import mmap; os.ftruncate(fd := os.open('{self.root}/{number}', os.O_CREAT | os.O_RDWR), 40 << 20);"
+                "mapping = mmap.mmap(fd, 0); [mapping.write(b'.end' * 1024) for _ in range(10 << 10)]"
+            )
+            self.assertIsNone(ask(client, f"exec({segment!r}, globals())"))
+            lab.wait_protected(30)
+            self.deploy(lab, [], "--yes")
+        ends = f"[os.pread(os.open('{self.root}/' + name, 0), 9, (40 << 20) - 3) for name in '012']"
+        self.assertEqual(ask(self.connect(lab, 30), ends), [b"end"] * 3)
+
 
 class ChangedMachines(DeployTest):
     """The service's state names what it runs, whatever has become of the machines' files."""
