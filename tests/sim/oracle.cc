@@ -169,9 +169,11 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
   follows |= restores && record_.stands_by(record.primary);
   // A founder keeps its permit until it hears that it has won, which is before it releases
   // anything.
-  follows |= record_.epoch == 1 && record.epoch == 1 && !has_released_after(0) &&
-             primary() == nullptr && !record_.backup && record_.disks.empty() &&
-             record.primary.name == record_.primary.name;
+  const bool founds_again = record_.epoch == 1 && record.epoch == 1 && !has_released_after(0) &&
+                            primary() == nullptr && !record_.backup && record_.disks.empty() &&
+                            record.primary.name == record_.primary.name;
+  follows |= founds_again;
+  if (founds_again) greatest_lead_ = Duration::min();  // its new guest has a clock of its own
   // An operator may restore the record of an old primary that never heard of its switchover. Then
   // it never released for its successor, so no client has had a segment from that. If it was trying
   // to go alone, the record that it restores has the switchover's epoch. If it never heard of an

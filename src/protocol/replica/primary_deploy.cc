@@ -146,6 +146,7 @@ Time Primary::keep_trial() {
   } else {
     deploy_.output = std::exchange(deploy_.trial, nullptr)->take_output();
     deploy_.stage = Stage::kCopying;
+    batcher_.catch_up_with_clock();
     replica_.environment.log("The new build is ready, and is being checkpointed.");
     note_deploy(replica_.history, deploy_.order.release, unix_ms(replica_.environment));
     replica_.outflow.gate().cover(deploy_.batch + 1);
