@@ -83,13 +83,14 @@ class Shortages(LastCopyTest):
         lab.kill("primary")
         self.assert_state_lives()
 
-    def start_never_joined(self, **options):
+    def start_never_joined(self, may_fit=False, **options):
         """A first join needs the most: it also sets up the tracking of writes."""
-        # A thread that saves would otherwise have helpers, whose stacks are now and then enough for a join.
-        if self.storage != "none":
-            options.setdefault("set", ["machine.spin_us=0"])
-        lab = self.start_lab(unstarted=True, **options)
+        # Saving has threads of its own. No stack of a helper's, or of one that has ended, may be left for a join.
+        leaves_no_stack = self.storage != "none" and not may_fit
+        lab = self.start_lab(unstarted=True, **({"set": ["machine.spin_us=0"]} if leaves_no_stack else options))
         with State.edit(lab.layout) as state:
+            if leaves_no_stack:
+                state.nodes["a"].environment["GLIBC_TUNABLES"] = "glibc.pthread.stack_cache_size=0"
             power.restart(state, ["a"])
         lab.wait_for("the service", lambda now: now["serving"])
         self.client = self.connect(lab, timeout_s=10)
@@ -116,7 +117,7 @@ class Shortages(LastCopyTest):
         self.raise_until_joined(lab, resource.RLIMIT_DATA, limits)
 
     def test_with_storage_a_joiner_does_not_cost_it_the_thread_that_saves(self):  # bug 1020
-        lab, process = self.start_never_joined(storage=None, set=["machine.spin_us=20"])  # so it has helpers
+        lab, process = self.start_never_joined(may_fit=True, storage=None, set=["machine.spin_us=20"])  # so it has helpers
         self.raise_until_joined(lab, resource.RLIMIT_DATA, [self.bytes_of(process, "VmData")] * 3, may_fit=True)
 
 
