@@ -126,3 +126,32 @@ The objections about rule 25's planted bugs and docs/promises.md are met. A revi
 - `Shortages` with `--stored` can pass without meeting a shortage. **Mended:** [it demands the reason again](bug-1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md).
 
 `test_but_gets_no_file_that_another_user` would also have passed if every `open` failed. It now also has two users create one name at once, and demands that the maker gets the file, and the other `EACCES` unless the mode lets it in. Among 14 tests at a time, the SYN flood of `Hogs` once more missed its limit of memory, by 1 MiB.
+
+## Three failures on crowded cores, traced
+
+These ran on four cores of a busy machine.
+
+**The SYN flood's memory.** The growth from the second wave to the fifth was measured, with each mapping's share.
+
+| labs on those cores | the pair | the larger machine |
+|---|---|---|
+| one or two, in three runs | stayed in epoch 1 | 512 to 514 MiB, and then 515 at most |
+| four | lost its backup, which "could not keep up", in all four, and joined it again | 548 and 558 MiB in the two that ran to the end, and no more three waves later |
+
+So a join under the flood leaves 35 to 45 MiB, mostly on the heap, and the misses of 546 and 564 MiB fit that. Their logs are gone, so it isn't proved for them. The test looked at the memory before the epoch, and so named the symptom. It now looks at the epoch first, with the same limits.
+The flood overloads a lab that has one core, and two labs on four cores pass. The gate gives it four of its own.
+
+**The hogs' 768 bytes.** With three labs on four cores, their buffers took 18 MB and were full within 2.5 s, and nothing more was taken in the next 11 s. The test allows 5 s. So that was probably the end of the filling, on a machine over twice as slow. It was not provoked.
+
+**The fleet's warming test.** Beside a SYN flood it failed with a stall of 2.03 s, around a takeover. Its median wait was 242 ms, so it was overloaded throughout. The cause is `--verify`, which [is too slow for the bound](../docs/promises.md).
+
+| three warm pairs, and no fault | cores in use | median wait | longest |
+|---|---|---|---|
+| verified | 3.0 | 61 to 77 ms | 536 to 742 ms |
+| not verified | 2.1 | 1.5 ms | 16 to 26 ms |
+
+The test had declared four cores, which left a quarter to spare. It now declares six, as `VerifiedWarmSpare` does, and its load and limit are unchanged. It has not been timed on six.
+
+**`--stored`.** At `d9eda699` 115 of its 120 tests ran, two at a time, and all passed. The four of `Shortages` ran later, on four cores and not eight. The one test of `test_overload` that declares twelve cores did not run.
+
+**One more seed of [bug 178](bug-178-a-thin-link-stalls-three-machines.md),** by its trace: 130179270842270 with `--overload`, in one run of that test's 600. A thin link healed while the standby was being asked to take over.
