@@ -553,6 +553,14 @@ class LargeDeploys(DeployTest):
         with self.known_bug(641):
             self.assertTrue(select.select([client], [], [], 2)[0])
 
+    def test_by_default_a_build_that_hangs_gets_less_time_if_the_backlog_will_be_slow(self):  # bug 335
+        # A tenth of the main load, at a tenth of its pace.
+        lab = self.start_lab(inject="stack", storage=None, set=["service.max_frames_per_s=10000"])
+        lab.kill("backup")  # whose loss on crowded cores would end a deploy for another reason
+        with self.load_through_an_outage(lab, connections=4000, rate=6000, hw_share=0, trickle=0):
+            for options, why in ([], "give `--timeout`"), (["--timeout", "1"], "within 1000 ms."):
+                self.assert_rolled_back(lab.deploy(["/bin/sleep", "100"], *options), why)
+
     def test_a_volumes_size_does_not_add_to_the_stall(self):
         (self.root / "history").write_bytes(os.urandom(1 << 20) * 100)
         lab = self.start_lab(cards=4096, set=[f'guest.volumes=["{self.root}"]'])
