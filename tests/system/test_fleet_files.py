@@ -42,5 +42,8 @@ class MissingFile(test_fleet.FleetTest):
         wait_for_copy()
         tries, ended = count("Gave up pair2"), count("Ending the copy of pair1")
         lab.wait_for("another try", lambda _: count("Gave up pair2") > tries, 60)
-        with self.known_bug(973):
-            self.assertEqual(count("Ending the copy of pair1"), ended)
+        self.assertEqual(count("Ending the copy of pair1"), ended)
+        (Path(f"/proc/{pid}/root{disk}") / "cards").write_bytes((disk / "cards").read_bytes())
+        os.utime(f"/proc/{pid}/root{disk}/cards", ns=(0, (disk / "cards").stat().st_mtime_ns))
+        lab.wait_for("the spare to join", lambda now: now["pairs"]["pair2"]["backup"] == spare, 60)
+        lab.wait_for("its copy to end", lambda _: count("Ending the copy of pair1") > ended, 30)
