@@ -264,6 +264,26 @@ class WithTheDefaultStorage(RestartTest):
         self.assertRaises(ConnectionResetError, client.recv, 1)
         self.assert_debits(self.open_ledger(lab), 3)
 
+    def test_an_outage_of_etcd_does_not_use_up_a_new_servers_time_to_fail(self):  # bug 1093
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        start = f"import os, time; os.listdir('{folder}') and ([time.sleep(0.05) for _ in range(80)], os._exit(1))"
+        lab = self.start([*obliging.COMMAND[:-1], start + obliging.SERVER])
+        self.assertEqual(ask(self.connect(lab), "(balance := 900)"), 900)
+        os.mkdir(f"{folder}/mistake")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(lab.abreast, "a", "restart", "--yes", "--timeout", "10")
+            lab.wait_for(
+                "the new server",
+                lambda now: any(each and "server to listen" in each["note"] for each in now["machines"].values()),
+                30,
+            )
+            lab.fault("cut arbiter")
+            time.sleep(21)
+            lab.fault("heal")
+        lab.wait_for("the old server", lambda now: now["serving"], 60)
+        self.assertEqual(ask(self.connect(lab, 30), "balance"), 900)
+
     def test_as_configured_with_a_missing_program_is_refused_and_harms_nothing(self):
         lab = self.start(obliging.COMMAND)
         client = self.open_ledger(lab)

@@ -54,6 +54,10 @@ Time Primary::advance() {
   const Clocks& clocks = replica_.clocks;
   Egress& clients = replica_.egress;
   guest_.pump();
+  // Without a lease a server that is starting stands still, and so can't show that it will fail.
+  if (!has_listened_ && !clients.may_release() && !replica_.settings.pause_when_alone &&
+      last_cut_.batch == 0 && !peer_)
+    way_back_ends_at_ = clocks.now + kServerListensWithin;
   read_processor_time();
   bear_pauses();
   controller_.update(readings());
