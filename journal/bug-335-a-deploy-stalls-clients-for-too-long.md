@@ -90,9 +90,14 @@ So half of the main load's 2 s is the time that the build is allowed, and nearly
 
 **The cause** is that the default allowance was 1 s whatever was piling up behind it. **The fix:** without `--timeout`, the trial ends once its own time and three frames for each waiting packet come to 1.2 s, though never before 0.5 s. That covers a build that sleeps, spins or is merely slow. Small services keep their whole second, and `--timeout` means what it did.
 
-FIGURES
+| the same model | until rolled back | longest wait |
+|---|---|---|
+| A first version, with 1.4 s for the two | 894 to 921 | 1,243 to 1,404, in six deploys |
+| With 1.2 s: a build that sleeps | 787, 675, 777 | 1,240, 1,047, 1,120 |
+| One that spins | 781, 768, 786 | 1,266, 1,093, 1,185 |
+| A sound one, until accepted | 97, 83, 102 | 115, 112, 179 |
 
-The model's rollback is 50 to 200 ms shorter than the main load's, and so is its drain. At the main load a client has waited for 1.7 to 2.0 times the deploy's own stall, so 0.85 s should give about 1.6. That is arithmetic: `./run bench deploy` measures it.
+The model's rollback is 50 to 200 ms shorter than the main load's, and its drain about 0.3 s. At the main load a client has waited for 1.7 to 1.8 times a hung deploy's own stall, so 0.8 to 0.95 s should give 1.4 to 1.7. That is arithmetic: `./run bench deploy` measures it.
 
 **Cost.** With over 7,000 clients waiting, a sound build that needs between 0.5 and 1 s can be rolled back, and the command then names `--timeout`.
 
