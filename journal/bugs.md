@@ -417,7 +417,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1033 | [After a renaming, the only advice was to revive](bug-1033-a-renamed-machine-was-advised-to-revive.md) | fixed |
 | 1034 | [An answer of a deploy's trial left after a revival](bug-1034-a-trials-answer-left-after-a-revival.md) | fixed |
 | 1040 | [A deploy gave a stored memfd a new inode number](bug-1040-a-deploy-renumbered-a-stored-memfd.md) | fixed |
-| 1050 | [A fleet's pair misses a quick restart of etcd, and then can't lose a replica](bug-1050-a-fleet-misses-a-quick-restart-of-etcd.md) | **open**, wholly or in part |
+| 1050 | [A fleet's pair misses a quick restart of etcd, and then can't lose a replica](bug-1050-a-fleet-misses-a-quick-restart-of-etcd.md) | fixed |
 | 1060 | [A new runtime scaled the windows of old connections wrongly](bug-1060-a-new-runtime-scaled-old-windows-wrongly.md) | fixed |
 | 1061 | [The package lacked three examples](bug-1061-the-package-lacked-three-examples.md) | fixed |
 | 1070 | [The lab's `restart` waited for ever for a stop that had failed](bug-1070-the-labs-restart-waited-for-a-failed-stop.md) | fixed |
@@ -449,3 +449,5 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1110 | [A restart waited for a spare that had just died](bug-1110-a-restart-waited-for-a-dead-spare.md) | fixed |
 | 1120 | [An asynchronous write that failed cut off other machines' bytes](bug-1120-a-failed-asynchronous-write-cut-the-file.md) | fixed |
 | 1094 | [A new service that pauses could not dial before it listened](bug-1094-a-new-service-that-pauses-could-not-dial.md) | fixed |
+| 1106 | [A connection to itself ended unlike Linux's](bug-1106-a-connection-to-itself-ended-unlike-linuxs.md) | fixed |
+| 1140 | [For a moment after a quick restart of etcd, a protected pair can't lose a replica](bug-1140-a-pair-misses-a-restart-of-etcd-for-a-moment.md) | **open**, wholly or in part |
