@@ -52,3 +52,6 @@ A reviewer read the attempts that followed, and ran nothing. The arguments of 15
 | 211 | A wait of 100 ms for etcd |
 | 641 | A deploy that returns while its build is still on trial |
 | 980 | Reading AIO's request while its caller sleeps, or refusing asynchronous writes at a stale end |
+
+Since then the waits of [83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md#a-wait-for-the-kept-records-sync) and [211](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md#a-second-try-they-wait-for-at-most-100-ms) were built. Each narrows its bug, neither closes it, and neither was kept.
+Two tries at [what is left of 960](bug-960-only-a-late-spare-knew-of-a-later-state.md#two-failed-tries-at-what-is-left) failed. [29's generation ID](bug-29-a-copy-of-a-lone-primary-served-its-old-state.md#the-virtual-machines-generation-id) has an argument, which no reviewer has read, and no attempt.

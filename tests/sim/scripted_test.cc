@@ -354,6 +354,10 @@ TEST(Scripted, NorIfThatBackupPausesOnItsDetour) {
 
 TEST(Scripted, ARepeatedResetAcknowledgesOnlyWhatTheStateHas) { expect_to_pass("stored_reset"); }
 
+TEST(Scripted, APowerCutInAnOutageOfTheArbiterNeedsNoOperator) {
+  expect_to_pass("blackout_without_arbiter");
+}
+
 TEST(Scripted, ARecoveryWhoseClaimIsForgottenKeepsItsGuest) { expect_to_pass("claim_forgotten"); }
 
 TEST(Scripted, APrimaryWhoseCardFailsKeepsItsBackupInTheFastProfileToo) {

@@ -70,9 +70,12 @@ class PowerCutTest(FaultTest):
     def start_counter(self, **options):
         """A lab, and a function that gives the next number, always on the same connection."""
         lab = self.start_lab(guest=obliging.COMMAND, **options)
+        return lab, self.connect_counter(lab)
+
+    def connect_counter(self, lab):
         client = self.connect(lab, timeout_s=30)
         ask(client, "exec('import itertools; numbers = itertools.count(1)', globals())")
-        return lab, lambda: ask(client, "next(numbers)")
+        return lambda: ask(client, "next(numbers)")
 
     def assert_never_serves(self, lab):
         lab.fault("restart")

@@ -41,7 +41,8 @@ Canvass::Canvass(Environment& environment, const Settings& settings, const Clock
       session_(session),
       latest_seen_(decode_record(environment.kept_record())),
       is_hearsay_(!is_first_hand(environment.kept_record())),
-      had_spare_(tells_of_spare(environment.kept_record())) {}
+      had_spare_(tells_of_spare(environment.kept_record())),
+      is_newcomer_(is_newcomers(environment.kept_record())) {}
 
 void Canvass::meet(const Record& record, bool is_in_use) {
   // Otherwise its introduction could replace a notice of a later state, from its last life.
@@ -55,7 +56,8 @@ void Canvass::meet(const Record& record, bool is_in_use) {
     had_spare_ &= session_ || record == latest_seen_;
     latest_seen_ = record;
     is_hearsay_ = !has_seen_record_in_use_;
-    environment_.keep_record(encode_kept_record(record, is_hearsay_, had_spare_));
+    is_newcomer_ &= is_hearsay_;
+    keep_record();
   }
   stands_by_for_ =
       stands_by ? std::optional(Era(record.lineage, record.restoration)) : std::nullopt;
@@ -65,7 +67,17 @@ void Canvass::meet(const Record& record, bool is_in_use) {
 
 void Canvass::note_spare(bool has_warm_spare) {
   if (session_ && latest_seen_ && std::exchange(had_spare_, has_warm_spare) != has_warm_spare)
-    environment_.keep_record(encode_kept_record(*latest_seen_, is_hearsay_, had_spare_));
+    keep_record();
+}
+
+void Canvass::note_feed() {
+  if (std::exchange(is_newcomer_, false)) keep_record();
+}
+
+void Canvass::keep_record() {
+  if (!latest_seen_) return;
+  environment_.keep_record(
+      encode_kept_record(*latest_seen_, is_hearsay_, had_spare_, is_newcomer_));
 }
 
 void Canvass::remember(const Member& member) {

@@ -34,9 +34,11 @@ class Canvass {
   // no replica is seen to use this.
   void meet(const Record& record, bool is_in_use = true);
   const std::optional<Record>& latest_seen() const { return latest_seen_; }
-  bool is_hearsay() const { return is_hearsay_; }  // see Testimony
-  bool had_spare() const { return had_spare_; }    // likewise
+  bool is_hearsay() const { return is_hearsay_; }    // see Testimony
+  bool had_spare() const { return had_spare_; }      // likewise
+  bool is_newcomer() const { return is_newcomer_; }  // likewise
   void note_spare(bool has_warm_spare);
+  void note_feed();  // to this machine, so the service runs
   const std::vector<std::string>& acquaintances() const { return acquaintances_; }
 
   // The other replica had not gone on alone by then.
@@ -104,6 +106,7 @@ class Canvass {
     Duration retry_after{};  // doubles with each failure in a row
   };
 
+  void keep_record();
   void remember(const Member& member);
   void note_in_touch(Time at) { in_touch_at_ = std::max(in_touch_at_, std::min(at, clocks_.now)); }
   void note_term_of_write(const std::string& term);
@@ -138,6 +141,7 @@ class Canvass {
   std::optional<Record> latest_seen_;
   bool is_hearsay_;
   bool had_spare_;
+  bool is_newcomer_;
   bool has_seen_record_in_use_ = false;  // this process has, so it has forgotten nothing since
   std::optional<Record> yielded_under_;
   size_t addresses_ = 1;  // at which members can be asked

@@ -20,6 +20,8 @@ struct Testimony {
   std::optional<Record> latest_seen;       // by a machine that has no state
   // It has only read that since the service went down, so it may have forgotten a later one.
   bool is_hearsay = false;
+  // Nor has it seen the service run since its disk was empty, so it may have forgotten anything.
+  bool is_newcomer = false;
   bool had_spare = false;       // it was a replica under that record, and the pair had a warm spare
   std::optional<Record> found;  // in a notice: what the arbiter held in place of `record`
   bool would_claim = false;     // it stands by, and a spare may summon it
