@@ -150,7 +150,8 @@ The flood overloads a lab that has one core, and two labs on four cores pass. Th
 | verified | 3.0 | 61 to 77 ms | 536 to 742 ms |
 | not verified | 2.1 | 1.5 ms | 16 to 26 ms |
 
-The test had declared four cores, which left a quarter to spare. It now declares six, as `VerifiedWarmSpare` does, and its load and limit are unchanged. It has not been timed on six.
+It failed again beside one small lab, with 2.03 s: a request had waited 0.6 s when the primary died, and the verified join then took 1.06 s.
+The test is unchanged, and can still fail where its four cores are shared. It was given six, but a reviewer found that looser, and it was undone. Two tests, one with the bound and one that verifies, were proposed and not tried.
 
 **`--stored`.** At `d9eda699` 115 of its 120 tests ran, two at a time, and all passed. The four of `Shortages` ran later, on four cores and not eight. The one test of `test_overload` that declares twelve cores did not run.
 

@@ -170,7 +170,6 @@ class Claimants(FleetTest):
 
 
 class WarmSpares(FleetTest):
-    cores = 6  # Three pairs that verify their images keep three cores busy before any fault.
     usual_s = 25
 
     def wait_warm_spares(self, lab, machine, expected):
