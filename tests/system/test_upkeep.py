@@ -129,6 +129,7 @@ class LinkCertificates(UpkeepTest):
         for words in (
             "x509 -in ca.pem -signkey ca.key -days -1 -out expired.pem",
             "req -x509 -key b.key -subj /CN=other -days 3650 -out other.pem",
+            "x509 -in ca.pem -CA other.pem -CAkey b.key -days 99 -out renewed.pem",
         ):
             subprocess.run(["openssl", *words.split()], cwd=file(""), check=True, capture_output=True)
 
@@ -139,6 +140,7 @@ class LinkCertificates(UpkeepTest):
             return lab.abreast("b", "check")
 
         self.assert_succeeds(check_with(certificate=["b", "expired"], authority=["expired", "ca", "other"]))
+        self.assert_succeeds(check_with(certificate=["b", "renewed"], authority=["expired", "other"]))  # bug 1172
         self.assertIn("has expired", check_with(certificate=["b"], authority=["expired", "other"]).stderr)
 
 

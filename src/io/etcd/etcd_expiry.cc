@@ -56,9 +56,13 @@ std::optional<Expiry> first_expiry(const EtcdAccess& access) {
   std::vector<Expiry> needed;
   std::optional<Certificate> link = own.empty() ? std::nullopt : std::optional(own.front());
   std::optional<Certificate> root;
-  for (; link && !root && needed.size() < own.size(); link = last_of(own, link->issuer)) {
+  while (link && !root && needed.size() < own.size()) {
     needed.push_back(link->expiry);
     root = last_of(trusted, link->issuer);
+    link = last_of(own, link->issuer);
+    // An intermediate that has been renewed may still be among the authorities.
+    if (link && root && link->subject != link->issuer && link->expiry.left > root->expiry.left)
+      root.reset();
   }
   if (!root) root = last_of(trusted);
   if (root) needed.push_back(root->expiry);
