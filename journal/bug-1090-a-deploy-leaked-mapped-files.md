@@ -6,10 +6,12 @@
 
 **Cause.** The second fix of [bug 648](bug-648-a-large-volume-stalls-a-deploy.md) leaves such a mapping in the image, where it counts as memory. A build that never maps that file can't unmap it either, and handed it on to the next.
 
-**Fix.** As the new build becomes ready, each named file's mapping that it has not taken up is unmapped, so its bytes count as a file's again.
+**Fix.** Before a call is refused for want of memory, each named file's mapping that the build has not taken up is unmapped, so its bytes count as a file's again.
 
-**Not chosen.** To charge it to `guest.files_mib` meanwhile would charge a sparse segment in full, and give `ENOSPC` in place of `ENOMEM`. To unmap it only when memory runs short would leave the status and its alert wrong.
+**What failed.** The first fix did that as the new build became ready. A tester showed that this brought bug 648 back (bug 1171): with 400 MiB, on crowded cores, clients waited for 7.4 s and not 0.2, though memory was plentiful.
 
-**Cost.** Clients wait for that copy, as they did in 0.1.0. So they do for a file that the new build maps only after it is ready.
+**Not chosen.** To charge such a mapping to `guest.files_mib` would charge a sparse segment in full, and give `ENOSPC` in place of `ENOMEM`.
+
+**Cost.** Until then the status counts it as memory. Clients wait for the copy when it comes, as they did at the deploy in 0.1.0.
 
 **Test.** `test_one_that_the_new_build_leaves_alone_does_not_count_as_its_memory`, in [test_deploy.py](../tests/system/test_deploy.py).

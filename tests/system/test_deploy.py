@@ -494,8 +494,10 @@ nameless.write(b'x' * (2 << 20)); os.remove('nameless')
                 "mapping = mmap.mmap(fd, 0); [mapping.write(b'.end' * 1024) for _ in range(10 << 10)]"
             )
             self.assertIsNone(ask(client, f"exec({segment!r}, globals())"))
+            room = ask(client, free := f"os.statvfs('{self.root}').f_bavail")
             lab.wait_protected(30)
             self.deploy(lab, [], "--yes")
+            self.assertEqual(ask(self.connect(lab, 30), free), room, "The deploy copied it.")  # bug 1171
         ends = f"[os.pread(os.open('{self.root}/' + name, 0), 9, (40 << 20) - 3) for name in '012']"
         self.assertEqual(ask(self.connect(lab, 30), ends), [b"end"] * 3)
 

@@ -326,14 +326,20 @@ void adopt_mapping(Node& file, const state::KeptMemory& kept) {
   add_unclaimed(file, kept.offset, kept.address, kept.address + kept.bytes);
 }
 
-void unmap_named_files_left_unclaimed() {
+bool unmap_named_files_left_unclaimed() {
+  const auto is_left = [](const Mapping& each) {
+    return each.is_unclaimed && has_name(*each.file);
+  };
+  if (std::ranges::none_of(*by_address, is_left)) return false;
+  const SoleCall sole;
   for (auto each = by_address->begin(); each != by_address->end();) {
     const MappedRange range = *each;
     const size_t bytes = range.end - range.begin;
-    if (range.is_unclaimed && has_name(*range.file) && unmap_files(range.begin, bytes) == 0)
+    if (is_left(*each) && unmap_files(range.begin, bytes) == 0)
       gauge(Limit::kMemory).used -= window::give_back(range.begin, bytes);
     each = by_address->upper_bound(range.end);
   }
+  return true;
 }
 
 const Mapping* find_unclaimed_mapping(Node& file, int64_t offset, size_t bytes) {

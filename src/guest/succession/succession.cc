@@ -160,7 +160,6 @@ void note_ready() {
   control().took_store =
       was_passed_descriptors && !tcp::only_stack().ports.server_has_listened ? 1 : 0;
   drop_stand_ins_at_ns = after(kPortsWaitNs);
-  unmap_named_files_left_unclaimed();
 }
 
 void advance() {
