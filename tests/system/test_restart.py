@@ -264,25 +264,30 @@ class WithTheDefaultStorage(RestartTest):
         self.assertRaises(ConnectionResetError, client.recv, 1)
         self.assert_debits(self.open_ledger(lab), 3)
 
-    def test_an_outage_of_etcd_does_not_use_up_a_new_servers_time_to_fail(self):  # bug 1093
+    def assert_old_server_returns_in_spite_of(self, fault, undoing, *settings):
+        def starting(status):
+            return [name for name, each in status["machines"].items() if each and "server to listen" in each["note"]]
+
         folder = self.enterContext(tempfile.TemporaryDirectory())
         os.chmod(folder, 0o755)
         start = f"import os, time; os.listdir('{folder}') and ([time.sleep(0.05) for _ in range(80)], os._exit(1))"
-        lab = self.start([*obliging.COMMAND[:-1], start + obliging.SERVER])
+        lab = self.start([*obliging.COMMAND[:-1], start + obliging.SERVER], *settings)
         self.assertEqual(ask(self.connect(lab), "(balance := 900)"), 900)
         os.mkdir(f"{folder}/mistake")
         with ThreadPoolExecutor() as pool:
             pool.submit(lab.abreast, "a", "restart", "--yes", "--timeout", "10")
-            lab.wait_for(
-                "the new server",
-                lambda now: any(each and "server to listen" in each["note"] for each in now["machines"].values()),
-                30,
-            )
-            lab.fault("cut arbiter")
+            [machine, *_] = starting(lab.wait_for("the new server", starting, 30))
+            lab.fault(fault.format(machine))
             time.sleep(21)
-            lab.fault("heal")
+            lab.fault(undoing)
         lab.wait_for("the old server", lambda now: now["serving"], 60)
         self.assertEqual(ask(self.connect(lab, 30), "balance"), 900)
+
+    def test_an_outage_of_etcd_does_not_use_up_a_new_servers_time_to_fail(self):  # bug 1093
+        self.assert_old_server_returns_in_spite_of("cut arbiter", "heal")
+
+    def test_nor_does_a_machine_that_stands_still_where_none_may_serve_alone(self):  # bug 1173
+        self.assert_old_server_returns_in_spite_of("pause {}", "resume", "service.when_alone=pause")
 
     def test_as_configured_with_a_missing_program_is_refused_and_harms_nothing(self):
         lab = self.start(obliging.COMMAND)

@@ -57,7 +57,7 @@ Time Primary::advance() {
   // Without a lease a server that is starting stands still, and so can't show that it will fail.
   if (!has_listened_ && !clients.may_release() && !replica_.settings.pause_when_alone &&
       last_cut_.batch == 0 && !peer_)
-    way_back_ends_at_ = clocks.now + kServerListensWithin;
+    way_back_ends_at_ = clocks.awake + kServerListensWithin;
   read_processor_time();
   bear_pauses();
   controller_.update(readings());
