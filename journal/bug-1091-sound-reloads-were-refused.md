@@ -6,9 +6,11 @@
 
 **Cause.** Any FIN or RST to the made-up client of [bug 647](bug-647-a-reload-deafened-nginx.md) counted as a drop.
 
-**Fix.** Only a connection that was accepted, and then ended without a byte, counts. A closed port is judged by whether anything listens in the end.
+**Fix.** A connection that is ended after the server has sent something doesn't count.
 
-**What is left.** The list of allowed clients. To the made-up client that is just what nginx does, and Abreast can't know which addresses the list has. That refusal changes nothing, and now names the address and `--unrehearsed`.
-To borrow a connected client's address would help only a service that has one, and has not been tried.
+**What failed.** A closed port was at first let pass too, if anything listened in the end. A tester showed that two harmful reloads were then given (bug 1175): one after which the server binds late and ends at its first client, and one that closes the clients' port while a port for metrics listens. That is worse than a refusal, so it was undone.
 
-**Test.** `test_one_that_moves_the_port_or_makes_the_server_greet_and_hang_up_is_given`, in [test_signal.py](../tests/system/test_signal.py).
+**What is left.** The other three are still refused. That changes nothing, and the message now names `--unrehearsed`. To the made-up client a list of allowed clients is just what nginx does, and Abreast can't know which of two ports matters.
+A second visit once the port is back would mend the late binding, and has not been tried. `test_one_that_only_makes_it_rebind_late_is_given` is expected to fail.
+
+**Tests.** `test_one_that_moves_the_port_or_makes_the_server_greet_and_hang_up_is_given` and the next, in [test_signal.py](../tests/system/test_signal.py).

@@ -94,11 +94,9 @@ void Rehearsal::on_output(const wire::Segment& segment) {
   if (visit_ == Visit::kDue || visit_ == Visit::kOver || segment.destination != kClient ||
       segment.destination_port != kClientsPort)
     return;
-  // A port that is closed shows only by what listens in the end. And a server may hang up once it
-  // has had its say.
+  // A server may hang up once it has had its say.
   has_greeted_client_ |= !segment.payload.empty();
-  has_dropped_client_ |=
-      visit_ != Visit::kDialled && !has_greeted_client_ && segment.has(wire::kFin | wire::kRst);
+  has_dropped_client_ |= !has_greeted_client_ && segment.has(wire::kFin | wire::kRst);
   if (visit_ != Visit::kDialled || !segment.has(wire::kSyn)) return;
   visit_ = Visit::kAnswered;
   servers_next_ = segment.sequence + 1;
