@@ -231,9 +231,11 @@ void Primary::stop_releasing() {
 // The guest has forgotten their connections, and so can't send them again itself.
 void Primary::repeat_resets() {
   auto is_in_use = [&](const wire::Tuple& tuple) { return guest_.rewriter().has(tuple); };
-  // Once the new server is saved, the old one can't come back to its clients.
+  // Once a new server is saved, the old one can't come back to its clients. Their resets must be
+  // in that save, though there may be no lease to send them with.
   if (has_listened_ || saves_alone() || has_cut())
     replica_.recent_resets.send_owed(replica_.clocks.now, is_in_use);
+  if (is_resending()) return;
   for (const lockstep::Report& reset :
        replica_.recent_resets.take_repeats(replica_.clocks.now, is_in_use)) {
     replica_.outflow.gate().cover(guest_.consumed() + 1 + reset.batches_ahead);
@@ -425,7 +427,7 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   has_listened_ |= consumed.not_listening == 0;
   guest_consumed_at_ = replica_.clocks.awake;
   if (consumed.batch == first_batch_) replica_.switchover.finish(replica_.clocks.now);
-  if (consumed.batch >= resend_batch_ && !owed_batch_) repeat_resets();
+  repeat_resets();
   watch_for_death(consumed);
   foresee_crash(consumed.handles_fault != 0);
   if (input_log_.is_on()) log_batch(consumed);
