@@ -104,3 +104,9 @@ The model's rollback is 50 to 200 ms shorter than the main load's, and its drain
 **Not chosen, and not tried.** A faster pace, for the reason above. ACKs without the wait, which would leave clients' timers long for the next fault. And serving the oldest client's three frames first: with storage the backlog lies in the gate that waits for the disks, whose order is what keeps a connection's bytes in theirs.
 
 **Test.** `test_by_default_a_build_that_hangs_gets_less_time_if_the_backlog_will_be_slow`, in [test_deploy.py](../tests/system/test_deploy.py). The bug stays open for its bound of 0.5 s.
+
+## At the main load
+
+**The arithmetic was wrong, and the bound of 2 s is still missed.** In four runs of `./run bench deploy` on `2f9cb119`, on a calm host, the longest waits were 2,184, 2,272, 2,514 and 2,544 ms. Nothing was reset, lost or released alone.
+In the last, the hung build's trial did end after 613 ms, but clients were held for 1,342. A build that exits at once held them for 1,177, where an earlier build had taken 592. So the rollback itself takes about 0.7 s there, which the model of a tenth of the load did not show. Which fix slowed it is not traced.
+The shorter trial stays, since it takes 0.4 s off the time for which a hung build holds clients. No run compared it with the whole second on the same code.

@@ -156,3 +156,34 @@ The test is unchanged, and can still fail where its four cores are shared. It wa
 **`--stored`.** At `d9eda699` 115 of its 120 tests ran, two at a time, and all passed. The four of `Shortages` ran later, on four cores and not eight. The one test of `test_overload` that declares twelve cores did not run.
 
 **One more seed of [bug 178](bug-178-a-thin-link-stalls-three-machines.md),** by its trace: 130179270842270 with `--overload`, in one run of that test's 600. A thin link healed while the standby was being asked to take over.
+
+## The run on `d9eda699`, and a review at `2f9cb119`
+
+`d9eda699` passed here, and failed in CI by [bug 1160](bug-1160-a-test-failed-its-own-clients-dial.md). A reviewer who wrote none of it then read the changed tests, and ran nothing. The verdicts are model-labelled.
+
+The three earlier objections are met. The sole-disk check has lost both exceptions. The fleet's `endure` has lost its wait. `Shortages` demands the logged reason again, and only bug 1020's own test accepts a join that fits.
+
+Two changes are looser.
+- `WarmSpares` has six cores, and had four. That eases a fault test after it failed. It failed beside a SYN flood on shared cores, and the entry shows no failure on four of its own. The two tests of that class that don't verify gain the cores too. It has four again.
+- `SlowEtcd` with `--stored` was a hard test, and is now marked for bug 1021. Its steps and limit are the same. That is the honest price of undoing that fix.
+
+| change | verdict |
+|---|---|
+| `make_clients_ask` | As strict. An entry with no MAC asks once a second by itself, and no test of silence listens for under a second. |
+| 483, the start of a trial | As strict. It only moves the state that is judged to the deploy's own cut. |
+| 483, a second founding | As strict. The clock is forgotten only where nothing has been released. |
+| 483, the stamp | Unchanged, and its mark is gone. |
+| The sole disk, and `slow_arbiter_not_awaited` | Stricter. The three unit tests that went had tested the mark that was undone. |
+| `Shortages` | Stricter. With `--stored` it now runs without spinning and without glibc's stack cache, so only bug 1020's test has helpers. |
+| `Hogs` | The same assertions in another order. |
+| The simulator's gateway, `needs_no_revival`, `ip_lost_percent` | As strict. The new knobs are off unless a script asks. |
+| The mount's tests, `joining_test`, the fleet's test of 1050 | As strict or stricter. `EPERM` for `ENOTCONN` is still an error, and no longer marked. |
+| `542b0b7a` | It removes only tests of the code that it removes, and `copier.cc` is stricter. `test_nor_by_a_switchover` is marked, and has lost its run without storage and its `verify`. Bug 6 lists that way. |
+
+These could fail by chance on a host that steals a third of the processor. None is likely.
+- `test_the_next_start_needs_no_spare` and `test_it_needs_no_spare_that_has_just_died`: a last write to etcd that is 0.75 s late makes the service await the spare.
+- `test_by_default_a_build_that_hangs...`: 6,000 requests a second under a ceiling of 10,000 frames, with a second deploy straight after the first. It needs 667 waiting entries before the second is up.
+- `test_only_the_first_try_at_that_place...`: it needs a fifth of the machine's memory free, and no false alarm in pair1.
+- `UnansweredEnrolment`: one false alarm before it begins makes `has_enrolled` true too early.
+- `Hogs`' flood still fails if the pair loses its backup. Only the message has changed.
+- `TenPairs` and `FiftyPairs` have not run with the new pings. Two of three that fail end `protected`.
