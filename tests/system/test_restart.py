@@ -239,6 +239,29 @@ class WithTheDefaultStorage(RestartTest):
         for client in clients:
             self.assertRaises(ConnectionResetError, client.recv, 1)
 
+    def test_and_so_they_are_if_the_new_server_was_saved_without_a_lease(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        start = f"import os, time; os.listdir('{folder}') and time.sleep(3)"
+        lab = self.start([*obliging.COMMAND[:-1], start + obliging.SERVER], "service.when_alone=pause")
+        clients = [self.connect(lab, timeout_s=10) for _ in range(20)]
+        for client in clients:
+            self.assertEqual(ask(client, "1"), 1)
+        os.mkdir(f"{folder}/slow")
+
+        def starters(status):
+            return {name for name, it in status["machines"].items() if it and "server to listen" in it["note"]}
+
+        with ThreadPoolExecutor() as pool:
+            pool.submit(lab.abreast, "a", "restart", "--yes", "--timeout", "8")
+            (other,) = set("ab") - starters(lab.wait_for("the new server", starters, 20))
+            lab.fault(f"kill {other}")
+            time.sleep(6)
+        lab.fault("kill all")
+        lab.restart(40)
+        for client in clients:
+            self.assertRaises(ConnectionResetError, client.recv, 1)
+
     def test_a_new_service_that_may_not_serve_alone_can_dial_before_it_listens(self):
         dial = "import socket; socket.create_connection(('198.18.0.1', 7001)).recv(1)"
         settings = ["service.when_alone=pause", 'outbound.allow=["198.18.0.1/32"]']
