@@ -153,6 +153,11 @@ void ArbiterSession::on_reply(const ArbiterReply& reply) {
   }
   if (entry.empty()) {
     if (found) on_evidence(*found);
+    // The write that made the record may be answered after a request that only found it.
+    const auto earlier = about_last_record_.extract(reply.id);
+    if (earlier && earlier.mapped().writes && reply.outcome == ArbiterReply::Outcome::kDone &&
+        found == record_)
+      vouch(reply, earlier.mapped());
     return;
   }
   const Asked& asked = entry.mapped();
@@ -295,7 +300,7 @@ void ArbiterSession::adopt(const Record& record, int64_t version) {
   forked_ = has_copy_ = saw_other_branch_ = partner_awaits_ = false;
   if (rival_ && !is_rival(*rival_)) rival_.reset();
   inquiry_.reset();
-  unanswered_.clear();  // they were about the old record
+  about_last_record_ = std::exchange(unanswered_, {});
   vouched_at_ = asked_at_ = Time::min();
 }
 

@@ -235,6 +235,7 @@ class ArbiterSession {
   int64_t others_writes_ = 0;
   Time asked_at_ = Time::min();
   std::map<uint64_t, Asked> unanswered_;
+  std::map<uint64_t, Asked> about_last_record_;  // still unanswered when record() was adopted
 };
 
 }  // namespace abreast::replica

@@ -166,6 +166,19 @@ TEST_F(ArbiterSessionTest, UnknownOutcomeIsSettledWhetherOrNotTheSwapHappened) {
   EXPECT_TRUE(vouched());
 }
 
+TEST_F(ArbiterSessionTest, SwapWhoseAnswerIsOvertakenByItsRepeatsStillVouches) {  // bug 1161
+  session.swap(kWeAreAlone);
+  const ArbiterReply won = arbiter.answer(next_request());
+  const Time sent = clocks.now;
+  const ArbiterReply refused = arbiter.answer(next_request());
+  exchange();
+  EXPECT_EQ(session.record(), kWeAreAlone);
+  session.on_reply(refused);
+  EXPECT_FALSE(vouched());
+  session.on_reply(won);
+  EXPECT_EQ(session.vouched_at(), sent);
+}
+
 TEST_F(ArbiterSessionTest, SwapThatLostEndsWithTheWinnersRecord) {
   session.swap(kWeAreAlone);
   ArbiterRequest delayed = next_request();
