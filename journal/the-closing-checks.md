@@ -29,10 +29,10 @@ Nothing was lost or applied twice: the counts in about 695,000 answers were exac
 On `d9eda699`, three or four labs at a time on four or five cores, beside other work.
 
 - **Crashes (bugs 610 to 619):** ten cases and five variants held five times each. Eight of the cases also held once with the input log, and seven with `guest.restart`. That is 90 runs of 90.
-- **One copy (bugs 600 to 603, 9 and 107):** 34 of 50 runs held. The machine's load average was 100 to 200.
+- **One copy (bugs 600 to 603, 9 and 107):** 35 of 54 runs held. The machine's load average was 100 to 200.
 
 | runs that didn't hold | |
 |---|---|
 | 5 | A primary with a slow link answered alone beside a warm spare, and the service died with it. See [bug 604](bug-604-the-main-load-has-no-slack-for-a-crowded-host.md). |
-| 4 | A stall of over 2 s, with nothing lost (bugs 9 and 107) |
-| 7 | They showed nothing, since the crowded pair parted or resynced before the fault. |
+| 6 | A stall of over 2 s, with nothing lost (bugs 9 and 107) |
+| 8 | They showed nothing, since the crowded pair parted or resynced before the fault. |
