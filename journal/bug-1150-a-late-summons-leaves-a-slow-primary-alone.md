@@ -11,8 +11,8 @@ By then the standby has taken the spare for dead, and is dialling or joining the
 
 | | as it is | with that |
 |---|---|---|
-| Trials that lost the state | 2 of 18 | 0 of 20 |
-| First summonses that were cut off or took over 150 ms, and still led to a claim | 0 of 2 | 2 of 2 |
+| Trials that lost the state | 2 of 20 | 0 of 24 |
+| In the first 38 trials, first summonses that were cut off or took over 150 ms, and still led to a claim | 0 of 2 | 2 of 2 |
 
 That is promising, but the counts are too small to show it. It only moves two timers, and takes the 100 ms from the standby's own turn, which is what saves the state if the spare is the faulty machine. The simulator has not judged that, so it has not been kept. This is not a failed attempt.
 
