@@ -1,6 +1,6 @@
 # Bug 1161: an overtaken answer cost a takeover a round trip
 
-Found by: the gate, on `2f9cb119`, while the host stole a fifth of the processor.
+Found by: the gate, on `2f9cb119`, whose other 1,184 checks passed, while the host stole a fifth of the processor.
 
 **How it showed.** `SlowEtcd.test_a_takeover_uses_answers_that_come_a_little_late` had a stall of 2,045 ms. Each call to etcd takes 330 ms there. The backup took over on time, after about 0.75 s, but first answered after 1,122 ms.
 So a new client's SYN was lost twice, and its third came after 2 s. On calm cores the first answer came after 733 to 753 ms, in eight runs.

@@ -452,7 +452,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1106 | [A connection to itself ended unlike Linux's](bug-1106-a-connection-to-itself-ended-unlike-linuxs.md) | fixed |
 | 1140 | [For a moment after a quick restart of etcd, a protected pair can't lose a replica](bug-1140-a-pair-misses-a-restart-of-etcd-for-a-moment.md) | **open**, wholly or in part |
 | 1090 | [A deploy leaked the old build's mapped files into the new one's memory](bug-1090-a-deploy-leaked-mapped-files.md) | fixed |
-| 1091 | [Sound reloads were refused as if they dropped clients](bug-1091-sound-reloads-were-refused.md) | fixed |
+| 1091 | [Sound reloads were refused as if they dropped clients](bug-1091-sound-reloads-were-refused.md) | **open**, wholly or in part |
 | 1092 | [The wrong certificates for etcd were judged](bug-1092-the-wrong-certificates-were-judged.md) | fixed |
 | 1093 | [An outage of etcd used up a restart's way back](bug-1093-an-outage-of-etcd-used-up-a-restarts-way-back.md) | fixed |
 | 1100 | [An old disk served, since etcd had forgotten the spare too](bug-1100-etcd-had-forgotten-the-spare-too.md) | fixed |
@@ -463,3 +463,5 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1107 | [A guest's backlog passes for a backup that clients don't hear](bug-1107-a-backlog-passes-for-an-unheard-backup.md) | **open**, wholly or in part |
 | 1130 | [`abreast check` advised releases that don't exist](bug-1130-check-named-releases-that-do-not-exist.md) | fixed |
 | 1161 | [An overtaken answer cost a takeover a round trip](bug-1161-an-overtaken-answer-cost-a-takeover-a-round-trip.md) | fixed |
+| 1095 | [The upgrade from 0.1.0 forgets a signal's id](bug-1095-an-upgrade-forgets-a-signals-id.md) | fixed |
+| 1150 | [A late summons leaves a slow primary alone](bug-1150-a-late-summons-leaves-a-slow-primary-alone.md) | **open**, wholly or in part |

@@ -33,6 +33,6 @@ On `d9eda699`, three or four labs at a time on four or five cores, beside other 
 
 | runs that didn't hold | |
 |---|---|
-| 5 | A primary with a slow link answered alone beside a warm spare, and the service died with it. See [bug 604](bug-604-the-main-load-has-no-slack-for-a-crowded-host.md). |
+| 5 | A primary with a slow link answered alone beside a warm spare, and the service died with it. That is [bug 1150](bug-1150-a-late-summons-leaves-a-slow-primary-alone.md). |
 | 6 | A stall of over 2 s, with nothing lost (bugs 9 and 107) |
 | 8 | They showed nothing, since the crowded pair parted or resynced before the fault. |

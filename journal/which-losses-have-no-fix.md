@@ -79,4 +79,4 @@ Each way of the third review was then tried or argued, but for bug 6's power cut
 | 960 | Covered, but for a second spare: one spare's word ends the wait for all. Untried: keep the warm spare's name in the kept record. |
 | 980 | Untried on the old runtime: refuse an unseen write at a known end, or ask for the size first. |
 
-Since then bug 604 has been run on crowded cores, and 960's second spare has been taken up. Their entries have the results.
+Since then a small load on crowded cores has shown [bug 1150](bug-1150-a-late-summons-leaves-a-slow-primary-alone.md), which has a fix left to try.
