@@ -463,5 +463,5 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1107 | [A guest's backlog passes for a backup that clients don't hear](bug-1107-a-backlog-passes-for-an-unheard-backup.md) | **open**, wholly or in part |
 | 1130 | [`abreast check` advised releases that don't exist](bug-1130-check-named-releases-that-do-not-exist.md) | fixed |
 | 1161 | [An overtaken answer cost a takeover a round trip](bug-1161-an-overtaken-answer-cost-a-takeover-a-round-trip.md) | fixed |
-| 1095 | [The upgrade from 0.1.0 forgets a signal's id](bug-1095-an-upgrade-forgets-a-signals-id.md) | fixed |
+| 1095 | [The upgrade from 0.1.0 forgets a signal's id](bug-1095-an-upgrade-forgets-a-signals-id.md) | an upgrade step |
 | 1150 | [A late summons leaves a slow primary alone](bug-1150-a-late-summons-leaves-a-slow-primary-alone.md) | **open**, wholly or in part |
