@@ -73,7 +73,25 @@ assert call(426, ring, 2, 0, 0, 0, 0) == 2
 while struct.unpack_from("I", queues, done_at)[0] < 2:
     os.pwritev(log, [b"XX"], -1, os.RWF_APPEND)
 """
-# The same by io_uring, and a truncation.
+# Has io_uring append b"XX" while its thread waits in a write to a full pipe.
+INTERRUPTING = """
+setup = ctypes.create_string_buffer(120)
+waiting = call(425, 2, setup)
+queues, orders = mmap.mmap(waiting, 4096), mmap.mmap(waiting, 128, offset=0x10000000)
+pause, data = (ctypes.c_long * 2)(0, 200_000_000), ctypes.create_string_buffer(b"XX")
+struct.pack_into("BB2xiqQI", orders, 0, 11, 8, -1, 0, ctypes.addressof(pause), 1)
+struct.pack_into("B3xiqQII", orders, 64, 23, file, 0, ctypes.addressof(data), 2, os.RWF_APPEND)
+struct.pack_into("2I", queues, struct.unpack_from("I", setup, 64)[0], 0, 1)
+struct.pack_into("I", queues, struct.unpack_from("I", setup, 44)[0], 2)
+source, sink = os.pipe()
+os.write(sink, bytes(1 << 16))
+threading.Timer(0.6, os.read, (source, 1 << 16)).start()
+assert call(426, waiting, 2, 0, 0, 0, 0) == 2
+os.write(sink, b"YY")
+call(426, waiting, 0, 2, 1, 0, 0)
+result = struct.unpack_from("i", queues, struct.unpack_from("I", setup, 100)[0] + 24)[0]
+"""
+# A writev by io_uring, and a truncation.
 RINGING = """
 import ctypes, struct
 call = ctypes.CDLL(None).syscall
@@ -268,6 +286,16 @@ class AsOnADisk(VolumeTest):
         confirmed = [machine.result() for machine in machines]
         self.assertGreater(sum(confirmed), 0)
         self.assertEqual(sorted(machines[0](READS[0])), list(b"a" * confirmed[0] + b"b" * confirmed[1]))
+
+    def test_nor_is_one_taken_for_the_call_that_it_interrupts(self):  # bug 980
+        writer, other, _ = self.start_programs(flags="os.O_DIRECT")
+        self.assertEqual(other("os.pwrite(file, b'12', 1)"), 2)
+        run(writer, INTERRUPTING)
+        self.assertEqual([other(READS[0]), writer("result")], [b"012", -errno.EAGAIN])
+        for at, write in (3, "os.pwrite(file, b'x', 3)"), (4, "os.pwritev(file, [b'', b'x'], 4)"):
+            self.assertEqual(other(f"os.pwrite(file, b'{at}', {at + 1})"), 1)
+            self.assertEqual(writer(write), 1)
+        self.assertEqual(other(READS[0]), b"012xx4")
 
     def test_io_uring_is_refused_nothing_where_no_end_is_in_doubt(self):  # bug 980
         writer, other, local = self.start_programs()

@@ -143,18 +143,31 @@ uint64_t Caller::most_file_bytes() const {
   return UINT64_MAX;
 }
 
+std::vector<iovec> Caller::pieces() const {
+  void* const address = reinterpret_cast<void*>(arguments_[1]);
+  if (number_ == SYS_write || number_ == SYS_pwrite64) return {{address, arguments_[2]}};
+  if (!is_writev()) return {};
+  std::vector<iovec> all(arguments_[2]);
+  const iovec list{address, all.size() * sizeof(iovec)};
+  if (!fetch({all.data(), list.iov_len}, {&list, 1})) return {};
+  return all;
+}
+
+bool Caller::writes(Bytes first) const {
+  Buffer own(first.size());
+  return fetch({own.data(), own.size()}, pieces()) && std::ranges::equal(own, first);
+}
+
 Buffer Caller::gather(uint64_t offset) const {
   if (!is_writev()) return {};
-  std::vector<iovec> pieces(arguments_[2]);
-  const iovec list{reinterpret_cast<void*>(arguments_[1]), pieces.size() * sizeof(iovec)};
-  if (!fetch({pieces.data(), list.iov_len}, {&list, 1})) return {};
+  const std::vector<iovec> all = pieces();
   size_t total = 0;
-  for (const iovec& piece : pieces) {
+  for (const iovec& piece : all) {
     if (piece.iov_len > wire::kMaxFileDataBytes - total) return {};
     total += piece.iov_len;
   }
   Buffer bytes(total);
-  if (!fetch({bytes.data(), total}, pieces)) return {};
+  if (!fetch({bytes.data(), total}, all)) return {};
   bytes.resize(std::min(total, std::max(most_file_bytes(), offset) - offset));
   return bytes;
 }

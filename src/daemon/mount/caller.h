@@ -34,6 +34,8 @@ class Caller {
   // These read its memory, and so may wait for a volume: see let_thread_use_volumes().
   // As if it had called pwritev2() instead. Of several writes, only flags that all share are shown.
   Caller submitted() const;
+  // Whether it is in a write() or writev() whose bytes begin so.
+  bool writes(Bytes first) const;
   // All bytes of its writev() that RLIMIT_FSIZE allows at `offset`. None if they are too many or
   // can't be read.
   Buffer gather(uint64_t offset) const;
@@ -43,6 +45,7 @@ class Caller {
  private:
   explicit Caller(pid_t thread) : thread_(thread) {}
   bool is_writev() const;
+  std::vector<iovec> pieces() const;
   uint64_t most_file_bytes() const;
   bool fetch(const iovec& own, std::span<const iovec> theirs) const;
 

@@ -34,6 +34,11 @@ struct FileSystem::State {
 
   struct Write {
     bool appends_by_default() const { return (open_flags & O_APPEND) != 0; }
+    // With O_DIRECT, io_uring may append on a thread's way out of any other call.
+    bool may_be_hidden_append() const {
+      return (open_flags & (O_DIRECT | O_APPEND)) == O_DIRECT &&
+             known_end != mount::KnownSizes::Match::kNone;
+    }
 
     fuse_req_t request;
     uint64_t node;
@@ -395,6 +400,10 @@ bool starts_with(Bytes all, Bytes first) {
 State::Intent find_intent(const State::Write& write, Buffer bytes, const Caller& seen) {
   const Caller caller = seen.submits() ? seen.submitted() : seen;
   const size_t count = bytes.size();
+  if (write.may_be_hidden_append() && !seen.submits() &&
+      caller.appends(write.open_flags) == false && !caller.writes(bytes)) {
+    return {std::nullopt, std::move(bytes), count};
+  }
   Buffer all = caller.gather(write.offset);
   if (all.empty()) return {caller.appends(write.open_flags), std::move(bytes), count};
   if (!starts_with(all, bytes)) return {std::nullopt, std::move(bytes), count};
@@ -439,7 +448,7 @@ void write_file(Request request, Inode node, const char* data, size_t count, off
   const std::optional<Caller> caller = Caller::look_at(fuse_req_ctx(request)->pid);
   if (caller && !caller->has_many_pieces() && !caller->submits()) {
     const std::optional<bool> appends = caller->appends(file->flags);
-    if (!appends || *appends == write.appends_by_default())
+    if (!appends || (*appends == write.appends_by_default() && !write.may_be_hidden_append()))
       return write_rest(write, appends, std::make_shared<Buffer>(std::move(bytes)));
   }
   ask_caller(request, std::bind_front(find_intent, write, std::move(bytes)),
