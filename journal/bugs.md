@@ -466,3 +466,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1095 | [The upgrade from 0.1.0 forgets a signal's id](bug-1095-an-upgrade-forgets-a-signals-id.md) | an upgrade step |
 | 1150 | [A late summons leaves a slow primary alone](bug-1150-a-late-summons-leaves-a-slow-primary-alone.md) | **open**, wholly or in part |
 | 1162 | [In periodic mode, a caught fault can pass for a crash](bug-1162-a-caught-fault-can-pass-for-a-crash.md) | **open**, wholly or in part |
+| 1170 | [Any spare's word ended the wait for the pair's own](bug-1170-any-spare-could-vouch.md) | **open**, wholly or in part |
