@@ -33,7 +33,7 @@ The rule also covers a mount that may not read `/proc`, callers outside its proc
 | Set Linux's size by `FUSE_NOTIFY_STORE`. | Not built. It can only raise the size, and must lock a page for that, which can wait for the mount itself. |
 | Read the ring's entries. | Not built. An entry that has been used again looks like any other. |
 
-A reviewer found a hole. With `O_DIRECT`, `io_uring` writes in the submitter's own thread, and makes a linked write on that thread's way out of whatever call it is in. A `write` to a pipe was then believed, and the append overwrote. So a plain write with `O_DIRECT` at a known end is believed only if its caller's buffer has its bytes, which costs a thread. A `splice`, a program of 32 bits and a later part of a long write can't show that, and fall under the rule. `test_nor_is_one_taken_for_the_call_that_it_interrupts` failed before.
+A reviewer found a hole. With `O_DIRECT`, `io_uring` writes in the submitter's own thread, and makes a linked write on that thread's way out of whatever call it is in. A `write` to a pipe was then believed, and the append overwrote. So a plain write with `O_DIRECT` at a known end is believed only if its caller's buffer has its bytes, which costs a thread. A `splice`, a program of 32 bits and a later part of a long write can't show that, and fall under the rule. `io_uring` repeats such a refused append by itself, so it lands at the true end. `test_nor_is_one_taken_for_the_call_that_it_interrupts` failed before.
 
 **Cost.** A sound write by `io_uring` is refused once if it is just at a former end of a file that another machine or the server has since grown or cut. So is an update of the record that another has just appended, even after `fstat`. An append by `RWF_APPEND` can be refused again and again beside a busy appender. Each is loud, and loses nothing.
 Each write by AIO costs a thread. A state with the runtime of `94e9f9b8` ignores the condition, and keeps the bug for `io_uring` until it [takes the new runtime](../docs/upgrading.md#taking-the-new-runtime).

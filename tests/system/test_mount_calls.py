@@ -291,7 +291,9 @@ class AsOnADisk(VolumeTest):
         writer, other, _ = self.start_programs(flags="os.O_DIRECT")
         self.assertEqual(other("os.pwrite(file, b'12', 1)"), 2)
         run(writer, INTERRUPTING)
-        self.assertEqual([other(READS[0]), writer("result")], [b"012", -errno.EAGAIN])
+        # From the submitter's own thread, io_uring tries again by itself.
+        self.assertIn([other(READS[0]), writer("result")], ([b"012XX", 2], [b"012", -errno.EAGAIN]))
+        self.assertIsNone(writer("os.ftruncate(file, 3)"))
         for at, write in (3, "os.pwrite(file, b'x', 3)"), (4, "os.pwritev(file, [b'', b'x'], 4)"):
             self.assertEqual(other(f"os.pwrite(file, b'{at}', {at + 1})"), 1)
             self.assertEqual(writer(write), 1)
