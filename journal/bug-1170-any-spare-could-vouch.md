@@ -10,7 +10,7 @@
 |---|---|
 | The spare tells its name | Not built. It takes a new message, on a channel that only a deploy reads. |
 | Go by the last version of the record that each spare read | Not built. Both may have run after the snapshot, and each read would have to be synced. |
-| **Number the feeds** | Written, but never built or run, so it is not in the product. The offer has room for it, and an earlier release passes over it. |
+| **Number the feeds** | Built as `24a03ada`, where its test passes 6 times of 6. The simulator has not run on it, so it is not in the product. The offer has room for it, and an earlier release passes over it. |
 
 **That design.** A spare would keep the epoch and number of the last feed that it was given, and a backup those of the last that kept a spare warm. Only a spare that has had that feed, or a later one of that epoch, ends the wait. `abreast restore-record` has the same mistake, and needs the same rule.
 
