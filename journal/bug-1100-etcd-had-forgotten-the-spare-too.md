@@ -6,7 +6,7 @@ Found by: outside testing, of the fix of [bug 960](bug-960-only-a-late-spare-kne
 
 **Cause.** A recovery awaited only the spares whose notices stood in etcd, which is the very thing that had gone back.
 
-**Fix.** If etcd lacks the disk's last 0.75 s, and either replica's kept record says that the pair had a warm spare, a recovery waits until a machine that the record doesn't name has looked at its disk and answered.
+**Fix.** If etcd lacks the disk's last 0.75 s, and either replica's kept record says that the pair had a warm spare, a recovery waits until a machine that the record doesn't name has looked at its disk and answered. At first any would do, which was [bug 1170](bug-1170-any-spare-could-vouch.md).
 
 **Cost.** Hardly any: a warm spare was awaited in that case already, wherever etcd knew it.
 

@@ -20,7 +20,7 @@ Each notice of a disk's position now has the time of day. If the disk was writte
 **Cost.** With a silent spare, a wiped etcd takes `--revive`. So does a power cut that began with an outage of etcd. The kept record is written once more whenever a spare warms or goes.
 
 **What is left** is way 3 of [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md). A snapshot from the last 0.75 s before the disks' last checkpoint looks just like a power cut at that moment which broke the spare, and from that the service must return.
-Nor does a wipe's restoration await a spare that was cold, or a second spare if one has answered.
+Nor does a wipe's restoration await a spare that was cold. It took one spare's answer for another's too, until [bug 1170](bug-1170-any-spare-could-vouch.md).
 
 **Tests.** Two in [test_late_disks.py](../tests/system/test_late_disks.py), which both failed before, and `NorWhileTheSpareIsThatThePairHad`. The simulator has no check of it: its kept records never fail to be written.
 

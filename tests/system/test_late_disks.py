@@ -303,6 +303,23 @@ class LateDisks(PowerCutTest):
         self.go_on_beside_a_hung_disk(lab, self.connect_counter(lab), "rollback", takes_snapshot=False)
         self.assert_awaits_the_spare(lab)
 
+    def test_nor_does_an_earlier_spare_vouch_for_its_successor(self):  # bug 1170
+        lab = self.start_lab(guest=obliging.COMMAND, spares=2, unstarted=True)
+        self.boot(lab, *MEMBERS, "a", "b")
+        wait_steady(lab, 30)
+        self.boot(lab, "d")
+        lab.wait_warm(30)
+        time.sleep(1)  # for it to keep the record
+        for words in ("kill d", "snapshot arbiter"):
+            lab.fault(words)
+        lab.wait_for("its feed to end", lambda now: now["spare"] != "warm", 30)
+        self.boot(lab, "c")
+        lab.wait_warm(30)
+        time.sleep(1.5)
+        self.go_on_beside_a_hung_disk(lab, self.connect_counter(lab), "rollback", takes_snapshot=False)
+        self.boot(lab, "d")
+        self.assert_stays_down(lab)
+
     def test_nor_does_a_spare_vouch_whose_disk_was_wiped(self):  # bug 1102
         lab, count = self.start_counter(spares=1)
         lab.wait_warm(30)

@@ -42,7 +42,8 @@ Canvass::Canvass(Environment& environment, const Settings& settings, const Clock
       latest_seen_(decode_record(environment.kept_record())),
       is_hearsay_(!is_first_hand(environment.kept_record())),
       had_spare_(tells_of_spare(environment.kept_record())),
-      is_newcomer_(is_newcomers(environment.kept_record())) {}
+      is_newcomer_(is_newcomers(environment.kept_record())),
+      feeds_(feeds_in(environment.kept_record())) {}
 
 void Canvass::meet(const Record& record, bool is_in_use) {
   // Otherwise its introduction could replace a notice of a later state, from its last life.
@@ -54,6 +55,10 @@ void Canvass::meet(const Record& record, bool is_in_use) {
   has_seen_record_in_use_ |= is_in_use;
   if ((record != latest_seen_ && !is_overtaken) || (is_hearsay_ && is_in_use)) {
     had_spare_ &= session_ || record == latest_seen_;
+    // Its epochs may come round again. A backup whose feed goes on soon notes that anew.
+    if (!latest_seen_ || latest_seen_->lineage != record.lineage ||
+        latest_seen_->restoration != record.restoration)
+      feeds_.warmed = {};
     latest_seen_ = record;
     is_hearsay_ = !has_seen_record_in_use_;
     is_newcomer_ &= is_hearsay_;
@@ -70,14 +75,20 @@ void Canvass::note_spare(bool has_warm_spare) {
     keep_record();
 }
 
-void Canvass::note_feed() {
-  if (std::exchange(is_newcomer_, false)) keep_record();
+void Canvass::note_feed(FeedId feed) {
+  is_newcomer_ = false;
+  feeds_.taken = feed;
+  keep_record();
+}
+
+void Canvass::note_warm_feed(FeedId feed) {
+  if (std::exchange(feeds_.warmed, feed) != feed) keep_record();
 }
 
 void Canvass::keep_record() {
   if (!latest_seen_) return;
   environment_.keep_record(
-      encode_kept_record(*latest_seen_, is_hearsay_, had_spare_, is_newcomer_));
+      encode_kept_record(*latest_seen_, is_hearsay_, had_spare_, is_newcomer_, feeds_));
 }
 
 void Canvass::remember(const Member& member) {

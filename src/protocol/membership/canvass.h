@@ -38,7 +38,9 @@ class Canvass {
   bool had_spare() const { return had_spare_; }      // likewise
   bool is_newcomer() const { return is_newcomer_; }  // likewise
   void note_spare(bool has_warm_spare);
-  void note_feed();  // to this machine, so the service runs
+  const Feeds& feeds() const { return feeds_; }
+  void note_feed(FeedId feed);       // to this machine, so the service runs
+  void note_warm_feed(FeedId feed);  // from it
   const std::vector<std::string>& acquaintances() const { return acquaintances_; }
 
   // The other replica had not gone on alone by then.
@@ -142,6 +144,7 @@ class Canvass {
   bool is_hearsay_;
   bool had_spare_;
   bool is_newcomer_;
+  Feeds feeds_;
   bool has_seen_record_in_use_ = false;  // this process has, so it has forgotten nothing since
   std::optional<Record> yielded_under_;
   size_t addresses_ = 1;  // at which members can be asked

@@ -98,11 +98,13 @@ std::string encode_record(const Record& record) { return json_text(nlohmann::jso
 std::optional<Record> decode_record(std::string_view text) { return parse_json<Record>(text); }
 
 std::string encode_kept_record(const Record& record, bool is_hearsay, bool had_spare,
-                               bool is_newcomer) {
+                               bool is_newcomer, const Feeds& feeds) {
   nlohmann::json json = record;
   if (is_hearsay) json["hearsay"] = true;
   if (had_spare) json["had_spare"] = true;
   if (is_newcomer) json["newcomer"] = true;
+  if (feeds.warmed != FeedId{} || feeds.taken != FeedId{})
+    json["feeds"] = std::pair(feeds.warmed, feeds.taken);
   return json_text(json);
 }
 
@@ -116,6 +118,13 @@ bool tells_of_spare(std::string_view kept) {
 
 bool is_newcomers(std::string_view kept) {
   return !decode_record(kept) || nlohmann::json::parse(kept).contains("newcomer");
+}
+
+Feeds feeds_in(std::string_view kept) {
+  if (!decode_record(kept)) return {};
+  const std::string text = json_text(nlohmann::json::parse(kept)["feeds"]);
+  const auto both = parse_json<std::pair<FeedId, FeedId>>(text);
+  return both ? Feeds{both->first, both->second} : Feeds{};
 }
 
 }  // namespace abreast::replica

@@ -104,11 +104,21 @@ struct RestartOrder {
 // Equal records have equal text, which is what the arbiter compares.
 std::string encode_record(const Record& record);
 std::optional<Record> decode_record(std::string_view text);
+
+// A feed's epoch, and its number among those that the backup of that epoch has begun.
+using FeedId = std::pair<uint64_t, uint64_t>;
+// A backup doesn't know which machine it feeds. These tell its spare from any other afterwards.
+struct Feeds {
+  FeedId warmed{};  // the last by which this machine, as a backup, kept a spare warm
+  FeedId taken{};   // the last that it was given as a spare
+};
+
 // For a machine's own disk: see Testimony for the flags. decode_record() reads these too.
 std::string encode_kept_record(const Record& record, bool is_hearsay, bool had_spare,
-                               bool is_newcomer);
+                               bool is_newcomer, const Feeds& feeds);
 bool is_first_hand(std::string_view kept);
 bool tells_of_spare(std::string_view kept);
 bool is_newcomers(std::string_view kept);
+Feeds feeds_in(std::string_view kept);
 
 }  // namespace abreast::replica

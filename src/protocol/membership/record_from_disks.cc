@@ -71,7 +71,10 @@ std::optional<std::string> RecordFromDisks::doubt() const {
   };
   const auto stood_by = [&](const Testimony& spare) {
     return std::ranges::count(named, spare.witness.name) == 0 &&
-           has_kept_latest(spare.witness.name);
+           has_kept_latest(spare.witness.name) &&
+           std::ranges::all_of(spares_, [&](const Testimony& other) {
+             return !had_spare(other) || may_be_spare_of(spare, other, latest.epoch);
+           });
   };
   if (std::ranges::any_of(spares_, had_spare) && std::ranges::none_of(spares_, stood_by))
     return "the pair's spare is silent or has not kept the latest record, and may have a later one";

@@ -60,6 +60,22 @@ TEST_F(FromDisks, NorWhileTheSpareIsThatThePairHad) {  // bug 960
   EXPECT_EQ(doubt_of({std::nullopt, {}, machines}), "");
 }
 
+TEST_F(FromDisks, NorDoesAnEarlierSpareSpeakForThatOne) {  // bug 1170
+  std::vector machines{spare("a", first), spare("b", first), spare("d", first)};
+  machines[1].had_spare = true;
+  machines[1].feeds = Feeds{.warmed = {first.epoch, 2}};
+  const auto doubt_with = [&](std::optional<Feeds> feeds) {
+    machines[2].feeds = feeds;
+    machines[2] = decode_testimony(encode_testimony(machines[2])).value();
+    return doubt_of({std::nullopt, {}, machines});
+  };
+  EXPECT_THAT(doubt_with(Feeds{}), HasSubstr("spare is silent"));
+  EXPECT_THAT(doubt_with(Feeds{.taken = {first.epoch, 1}}), HasSubstr("spare is silent"));
+  EXPECT_EQ(doubt_with(Feeds{.taken = {first.epoch, 2}}), "");
+  EXPECT_EQ(doubt_with(Feeds{.taken = {first.epoch, 3}}), "");
+  EXPECT_EQ(doubt_with(std::nullopt), "") << "an earlier release can't tell";
+}
+
 TEST_F(FromDisks, NorIfACheckpointShowsThatThereWasALaterRecord) {
   std::vector machines{spare("a", first), spare("b", first)};
   machines[1].checkpoint = {0, first.epoch + 1, 9};

@@ -21,6 +21,10 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   testimony.is_undecided = json.value("undecided", false);
   testimony.is_hearsay = json.value("hearsay", false);
   testimony.is_newcomer = json.value("newcomer", false);
+  if (json.contains("feeds")) {
+    const auto [warmed, taken] = json.at("feeds").get<std::pair<FeedId, FeedId>>();
+    testimony.feeds = Feeds{warmed, taken};
+  }
   testimony.had_spare = json.value("had_spare", false);
   testimony.makes_way = json.value("makes_way", false);
   if (json.contains("cannot_revive"))
@@ -38,6 +42,11 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   testimony.would_claim = json.value("would_claim", false);
   testimony.has_joiner = json.value("has_joiner", false);
   testimony.has_lost_record = json.value("record_lost", false);
+}
+
+bool may_be_spare_of(const Testimony& other, const Testimony& replica, uint64_t epoch) {
+  if (!other.feeds || !replica.feeds || replica.feeds->warmed.first != epoch) return true;
+  return other.feeds->taken.first == epoch && other.feeds->taken >= replica.feeds->warmed;
 }
 
 std::string encode_testimony(const Testimony& testimony) {
@@ -58,6 +67,7 @@ std::string encode_testimony(const Testimony& testimony) {
   if (testimony.is_undecided) json["undecided"] = true;
   if (testimony.is_hearsay) json["hearsay"] = true;
   if (testimony.is_newcomer) json["newcomer"] = true;
+  if (testimony.feeds) json["feeds"] = std::pair(testimony.feeds->warmed, testimony.feeds->taken);
   if (testimony.had_spare) json["had_spare"] = true;
   if (testimony.makes_way) json["makes_way"] = true;
   if (testimony.cannot_revive) json["cannot_revive"] = *testimony.cannot_revive;

@@ -37,11 +37,16 @@ struct Testimony {
   std::optional<store::Position> checkpoint;
   // In a spare's introduction: the lineage and the version of the record that it had last read.
   std::optional<std::pair<uint64_t, int64_t>> last_read;
+  std::optional<Feeds> feeds;  // by a machine that has no state, unless of an earlier release
   bool disk_is_ahead = false;  // it has a checkpoint of an epoch that the arbiter has forgotten
   std::optional<Versions> versions;
   bool is_deaf = false;       // it is a primary whose server has no listener just now
   uint64_t restarted_in = 0;  // the epoch in which its server was started anew, once that is saved
 };
+
+// False if `replica` kept a spare warm in that epoch, and `other` has not been fed since that
+// began.
+bool may_be_spare_of(const Testimony& other, const Testimony& replica, uint64_t epoch);
 
 std::string encode_testimony(const Testimony& testimony);
 std::optional<Testimony> decode_testimony(std::string_view text);

@@ -172,6 +172,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   replica_.environment.pace_feed(feed_pace());
   const Warmth spare = replica_.environment.fed_spare();
   replica_.note_spare(spare);
+  if (spare == Warmth::kWarm) replica_.canvass.note_warm_feed({epoch_, feeds_begun_});
   send(HeartbeatAck{.heartbeat_sent_ns = heartbeat.sent_ns,
                     .sent_ns = replica_.clocks.now.time_since_epoch().count(),
                     .timeout_ns = timeout.count(),

@@ -187,6 +187,7 @@ class Backup : public Role, private lockstep::Outlet {
   bool keeps_drift_ = false;  // the last checkpoint stayed aside, though the twins had drifted far
   std::optional<ReleaseOffer> release_offer_;  // until that has been answered
   int offers_to_spare_ = 0;
+  uint64_t feeds_begun_ = 0;
   bool feed_has_offer_ = false;
   bool forgoes_checkpoints_ = false;
   std::optional<Record> exchange_asked_of_;  // what a switchover's swap expects

@@ -273,7 +273,7 @@ void Backup::on_feed_up() {
   environment.log("Feeding a spare.");
   send_to_spare(environment, {epoch_, 0,
                               FeedOffer{replica_.session->record(), environment.guest_fingerprint(),
-                                        replica_.settings.mode}});
+                                        replica_.settings.mode, ++feeds_begun_}});
   feed_has_offer_ = false;
   environment.start_feeding(epoch_);
 }

@@ -11,9 +11,22 @@ namespace abreast::replica {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Welcome, record, version, secret, fingerprint, mode, history,
                                    terms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hello, member, terms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FeedOffer, record, fingerprint, mode)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReleaseOffer, fingerprint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReleaseAnswer, release, failure)
+
+void to_json(nlohmann::json& json, const FeedOffer& offer) {
+  json["record"] = offer.record;
+  json["fingerprint"] = offer.fingerprint;
+  json["mode"] = offer.mode;
+  if (offer.number != 0) json["number"] = offer.number;
+}
+
+void from_json(const nlohmann::json& json, FeedOffer& offer) {
+  json.at("record").get_to(offer.record);
+  json.at("fingerprint").get_to(offer.fingerprint);
+  json.at("mode").get_to(offer.mode);
+  offer.number = json.value("number", uint64_t{0});
+}
 
 namespace {
 

@@ -243,6 +243,7 @@ struct FeedOffer {
   Record record;
   Fingerprint fingerprint;
   Mode mode = Mode::kLockstep;
+  uint64_t number = 0;  // see FeedId; an earlier release sends none
 };
 
 // From a spare to a standby: it can't pair with this epoch's primary. See standby.h.

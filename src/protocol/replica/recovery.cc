@@ -55,7 +55,7 @@ void Recovery::on_record(const Record& record, const ArbiterReply& reply, bool h
     witnesses_.clear();
     new_names_.clear();
     spares_.clear();
-    a_spare_remembers_ = false;
+    bystanders_.clear();
   }
   has_notices_ |= has_notices;
   for (const std::string& text : reply.notices) {
@@ -89,9 +89,9 @@ void Recovery::on_testimony(const Testimony& testimony) {
   latest_.value().hear(testimony);
   if (const auto spare = spares_.find(testimony.witness.address); spare != spares_.end())
     spare->second.has_answered = true;
-  a_spare_remembers_ |= !record_->claimants().contains(testimony.witness.name) &&
-                        testimony.latest_seen == record_ && !testimony.is_newcomer &&
-                        !testimony.is_undecided;
+  if (!record_->claimants().contains(testimony.witness.name) && testimony.latest_seen == record_ &&
+      !testimony.is_newcomer && !testimony.is_undecided)
+    bystanders_[testimony.witness.name] = testimony;
   for (const auto& [name, address] : others()) {
     if (name == testimony.witness.name) {
       witnesses_[name] = {clocks_.now, testimony};
@@ -105,6 +105,7 @@ void Recovery::on_testimony(const Testimony& testimony) {
 void Recovery::testify(Testimony& testimony) const {
   testimony.is_hearsay = replica_.canvass.is_hearsay();
   testimony.is_newcomer = replica_.canvass.is_newcomer();
+  testimony.feeds = replica_.canvass.feeds();
   testimony.had_spare = replica_.canvass.had_spare();
   if (!replica_.settings.stores || (found_ && found_->condition == Condition::kEmpty)) {
     testimony.cannot_revive = 0;
@@ -343,6 +344,18 @@ bool Recovery::pair_had_spare() const {
          });
 }
 
+// Any other spare may have been off when the service went on.
+bool Recovery::has_heard_pairs_spare() const {
+  const uint64_t epoch = record_.value().epoch;
+  const Testimony own{.feeds = replica_.canvass.feeds()};
+  return std::ranges::any_of(bystanders_, [&](const auto& bystander) {
+    return may_be_spare_of(bystander.second, own, epoch) &&
+           std::ranges::all_of(witnesses_, [&](const auto& witness) {
+             return may_be_spare_of(bystander.second, witness.second.testimony, epoch);
+           });
+  });
+}
+
 // A spare, or a member of the arbiter, may remember a later record. One that is silent is done
 // without if each other machine shows by its disk that it has not gone on. But a replica whose disk
 // has failed can go on with the spare's, so that takes an arbiter which has plainly forgotten
@@ -364,9 +377,9 @@ std::optional<std::string> Recovery::reason_to_wait_for_bystanders() const {
     silent = fmt::format("the spare {0}, which is silent, may know that it went on. Start {0}",
                          spare.name);
   }
-  if (arbiter_lacks_last_moments() && pair_had_spare() && !a_spare_remembers_) {
+  if (arbiter_lacks_last_moments() && pair_had_spare() && !has_heard_pairs_spare()) {
     return "The service is down. etcd lacks its last moments, and the pair's spare, which is "
-           "silent or has lost its disk, may have had a later state. Start the spare. "
+           "silent or has lost its disk, may have had a later state. Start every spare. "
            "Failing that, stop the other replica's machine, and `abreast restore-record --revive` "
            "serves without both.";
   }

@@ -96,6 +96,7 @@ class Recovery {
   std::optional<std::string> reason_to_wait() const;
   bool arbiter_lacks_last_moments() const;
   bool pair_had_spare() const;
+  bool has_heard_pairs_spare() const;
   std::optional<std::string> reason_to_wait_for_bystanders() const;
   Record claimed() const;
   bool is_restart_ordered() const;
@@ -126,7 +127,8 @@ class Recovery {
   MemberPoll members_;
   Time asked_at_ = Time::min();
   std::map<std::string, IntroducedSpare> spares_;  // by their addresses
-  bool a_spare_remembers_ = false;                 // no later record, and has not lost its disk
+  // Machines outside the record that know of none later, and have not lost their disks.
+  std::map<std::string, Testimony> bystanders_;
 
   std::optional<uint64_t> opened_lineage_;
   Time opened_at_{};  // by the awake clock
