@@ -120,6 +120,25 @@ In 6,000 seeds with `--set threads=true`, 23,517 of 28,679 switchovers had no co
 
 **Cost.** The drift, of up to 160 MiB, crosses the link and reaches both disks before the first answers after such a switchover. The backup walks its table twice while clients wait. There is one more kind of message.
 
+## A checkpoint that the guest asks for
+
+The guest asks in three places. Two lose no twin that anything could keep:
+
+- For [a spare copy of a file](../src/guest/filesystem/disk/rescue.cc), only while no twin runs.
+- In [a long call](../src/guest/threads/long_call.cc) that writes much, only while no twin runs, or while it copies a file that only the primary has. That is the third claim's case.
+
+The third is [a contest](../src/guest/filesystem/claims.h): a program has made a path at which the server has a file of its own. Only the primary's disk counts, so only a checkpoint tells the twin.
+The attempt installed that checkpoint only if no thread could have hung unseen, or the twins' threads waited alike, as is done for drift. With the default storage:
+
+| | today | with that |
+|---|---|---|
+| A thread hangs on the primary, and then a path is contested: the client is answered | 0 of 1 | 3 of 3 |
+| A sound Python server with a pool of workers, on one core: after a contest and a failover, it is refused the path | 1 of 1 | 1 of 1 |
+| The same on two cores | 3 of 3 | 0 of 3. It read its own old file, with no error |
+
+Threads that race never wait alike, so such a server's twin never learns of the contest. That makes a wrong answer of a plain failover, to save a hang that needs an operator's mistake at the same time. It was not kept.
+A contest could reach the twin as input, in a batch, and then need no checkpoint. That changes the link and what is shared with the runtime, and was not tried.
+
 ## What is open
 
 | The twin is lost | Why that stays |
@@ -128,8 +147,8 @@ In 6,000 seeds with `--set threads=true`, 23,517 of 28,679 switchovers had no co
 | In periodic mode, where there is none. | The first two claims, and the second attempt. |
 | While the guard stands aside for twins that have been seen to race. | A race and a hang look the same until more input comes, as in the second claim. Without that exception the second attempt's sound server failed over 17 times in 10 s. |
 | By a switchover. | The attempt above. Where the old primary then leaves, one guest must be chosen, which is the bet of the first attempt. To go without a copy only where both stay and the drift is small was not tried. |
-| When the primary's guest asks for a checkpoint. | Neither proved nor tried. |
-| By a second fault: the backup fails or is dropped, or the power is cut. Both disks have the primary's state. | With one guest left there is no choice. For a power cut each disk would have to store its own guest, and a recovery resume both as twins. That was not tried. |
+| When the primary's guest asks for a checkpoint. | The attempt above. |
+| By a second fault: the backup fails or is dropped, or the power is cut. Both disks have the primary's state. | With one guest left there is no choice. For a power cut each disk would have to store its own guest, and a recovery resume both as twins. To resume either alone is the first attempt's bet, and if only one disk comes back there is no choice. The whole was neither proved impossible nor tried. One run showed the loss. |
 
 In each, the state that is kept is one that a single server with the same fault would have had. No answer is wrong, but the server's memory is out of reach.
 
@@ -140,7 +159,7 @@ A rare wait for a mutex that outlasts a cut on the primary alone costs one too. 
 
 **Test.** [`test_threads.py`](../tests/system/test_threads.py), from `test_so_does_one_that_deadlocks` on; [`answer_guard_test.cc`](../src/protocol/replica/answer_guard_test.cc); and `Periodic` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
 `test_in_periodic_mode_a_primary_that_has_missed_a_wake_up_steps_down` and `test_nor_by_a_checkpoint_that_differing_answers_force` are expected to fail.
-So is `test_nor_by_a_switchover`.
+So are `test_nor_by_a_switchover` and `test_nor_by_the_checkpoint_for_a_path_that_a_program_has_made_too`.
 The second fix's five tests of a hang fail at `2c098f5`. That of a late deadlock did not at first: its server read the fuse again after the checkpoint, which doesn't carry it, and so only the primary hung. Of all this, the simulator tests only [a writer that hangs as it wakes](bug-460-a-full-send-buffer-is-taken-for-a-hang.md).
 
 Found by: outside testing.

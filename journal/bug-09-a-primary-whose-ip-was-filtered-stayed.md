@@ -78,7 +78,30 @@ The gateway answered 25 pings a second, the backup's link was cut, and its card 
 The second row would blind a primary whose gateway answers every ping and forwards nothing. To add hairpins from the start could use up a limit that the pings alone keep to. So they begin only once a card is known to lose IP, and a ping has been missed.
 They only ever clear the primary, and only if at least 16 were sent and all came back. With three hairpins, a primary that was itself the lossy one still yielded in 10 of 10 tries.
 
-**Cost.** Up to about 80 small frames in such a silence. The simulator's gateway limits no pings, so only `LossyBackupIsDroppedIfAGatewayThatLimitsPingsForwardsBack` and the test before it show this, in [triage_test.cc](../src/protocol/replica/triage_test.cc).
+**Cost.** Up to about 80 small frames in such a silence. `LossyBackupIsDroppedIfAGatewayThatLimitsPingsForwardsBack` and the test before it show this, in [triage_test.cc](../src/protocol/replica/triage_test.cc). So do `sim_lossy_backup_and_limited_pings` and its like for the primary, with `sim_catches_hairpins_not_sent` and `sim_catches_lost_hairpins_overlooked`.
+
+With `service.both_hear` the gateway's frames are flooded, and that script still lost the state: in 15 of 300 runs with a lossy backup, and in 10 of 300 with a lossy primary. About a third of those runs had the setting, as did all eight that were looked at.
+In the four with a lossy backup the flood lost frames, so hairpins could not clear the primary. In the other four, by reading, the primary put its lost pings down to the flood. A switch that loses flooded frames is one more gateway that drops what it likes: see the last section.
+
+## A gateway that answers no pings may forward too
+
+A reviewer saw that hairpins counted only beside recent answers to pings. Now they count by themselves, and no new kind of frame is sent. If all come back, the primary vouches for itself. If some do, and more than the last six are missing, it is sick. If none does, nothing is known, as before.
+
+One card loses 30% of its IP, its link is cut, and the gateway forwards but answers no pings. How often the sound machine stayed:
+
+| the lossy card is | before | now |
+|---|---|---|
+| the primary's, on the real programs | 0 of 4 | 4 of 4 |
+| the backup's, likewise | 4 of 4 | 4 of 4 |
+| the primary's, in the simulator | 9 of 300 | 1,500 of 1,500 |
+| the backup's, likewise, with etcd 250 ms late for the primary | 11 of 300 | 1,500 of 1,500 |
+
+The simulator's "before" is the planted bug that undoes that half of the fix.
+
+**Cost.** Such a gateway gets the 80 frames too. One that answers no pings and also polices what it forwards back now makes a sound primary yield to a lossy backup, where the race to etcd decided before. That is the choice which was made for pings above, for the same reason: a limit is the less likely cause.
+A card that passes no IP at all is still not found behind such a gateway, since nothing says beforehand that it forwards.
+
+**Tests.** `GatewayOnlyForwards` in [triage_test.cc](../src/protocol/replica/triage_test.cc); `sim_lossy_backup_and_no_pings` and its like, with `sim_catches_hairpins_clear_only_with_pings` and `sim_catches_lost_hairpins_blame_nobody`.
 
 ## Two ways that no verdict can close
 
@@ -89,4 +112,12 @@ A gateway may drop any pings that it likes, and forward nothing back, and that i
 
 Both replicas and etcd see the same in X and Y, so the same machine stays, and in one of the runs that is the faulty one.
 The tests have nearly that pair: `OrLosesOnlySomeSoThatItsFirstQuickPingPasses` is X, and passes, while `LossyBackupIsDroppedThoughTheGatewayLimitsPings` is Y. Where nothing is bounced, `AlsoIfThePrimaryHappensToLoseItsLastPings` is Y, and passes, while `EvenIfNoneOfItsPingsIsBounced` is X.
-So a rule can only choose the likelier run. The argument doesn't cover clients' own packets, whose losses could tell in time: see [bug 66](bug-66-a-lossy-backup-went-on-sending.md). A reviewer refuted it for a gateway that does forward, which gave the fix above.
+So a rule can only choose the likelier run. A reviewer refuted it for a gateway that does forward, which gave the fixes above.
+
+**Clients' losses don't tell either.** Let clients send at any time. The way from them to the gateway may lose packets, and that is no failure of either machine.
+
+- In X the primary's card also loses certain packets of the clients', in either direction.
+- In Y those same packets are lost beyond the gateway, and likewise in X those that the backup's card loses in Y.
+
+Each client then gets the same packets in both runs, and so sends the same, and the same of those arrive. So both replicas still see the same, for however long they wait, and the same machine stays.
+That excludes a sure rule, and not a better bet: if all clients lose as much as the bounced pings, the primary's card is the likelier cause. An idle service has no such evidence, and the verdict falls 160 ms into the silence, before a client's first repeat. No such bet was built.

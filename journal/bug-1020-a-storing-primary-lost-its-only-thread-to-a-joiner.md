@@ -13,4 +13,4 @@ At first a join's thread came before its helpers too. It then ran with no memory
 **Cost.** That wait is about 3 ms, and only after such a failure.
 
 **Test.** Those two tests with `--stored`, and `test_with_storage_a_joiner_does_not_cost_it_the_thread_that_saves` in [test_last_copy.py](../tests/system/test_last_copy.py).
-With storage the join itself can now fit within the lowest limit, so those tests accept that in the place of a logged reason. Without storage they demand the reason as before.
+Those tests demand a logged reason for a failed join, with storage too. There the saving thread has no helpers, since a join fits if their stacks come free in time. And libc keeps no stacks of ended threads: with those a join fitted in 5 of 7 runs, and without them in 0 of 9. The test of this bug needs the helpers, and so accepts either outcome.

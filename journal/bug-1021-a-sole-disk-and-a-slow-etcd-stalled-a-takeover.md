@@ -1,5 +1,7 @@
 # Bug 1021: with storage, a takeover beside a slow etcd stalled clients for 3 to 5 s
 
+**Open again.** The mark that is described here caused [bug 998](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md), and [was undone](#undone).
+
 Found by: `./run test --stored`, in `SlowEtcd.test_a_takeover_uses_answers_that_come_a_little_late`, where each call takes 330 ms.
 
 **Cause.** There were two. The survivor made four calls in a row before it answered: a touch and a swap for the takeover, and the same to strike the dead machine's disk.
@@ -26,3 +28,10 @@ And a lone primary waits only 50 ms for the touch before it changes the list of 
 If the disk that is left is the backup's, answers still wait.
 
 **Tests.** That test, `SoleDiskTest`, `ASoleDiskThatOutranItsNoticesNeedsTheProcessThatWroteIt`, and `sim_catches_outrun_unnoted`. The refusal after a power cut has not been run on the real programs.
+
+## Undone
+
+The mark and its tests are gone, and the shorter wait for the touch stays. The longest stall in that test is then 3.32, 3.30 and 3.27 s. Bug 998's entry shows why no answer can leave sooner without a loss or a revival.
+Writes to etcd overlap already, one every 60 ms. To strike the dead machine's disk in the takeover's own swap would save one round trip of about ten, and was not built.
+
+`test_and_is_in_time_with_storage_too`, in [test_arbiter.py](../tests/system/test_arbiter.py), is expected to fail.

@@ -30,12 +30,12 @@ Found by: a tester of this round.
 - *On an overlay* a primary at 5 Mbit/s dropped its backup in 3 of 4 tries. A trace showed why: its own full queue drops part of each train, the queue on the way in bunches the answers, and ARP doesn't say which probe an answer is for. So only some trains show the size of their frames.
   To accept the last train alone made it yield in 4 of 6 tries, and any recent one in 7 of 9. Clients still waited 2 to 4 s.
 - *A card that is slow only on the way in* never yields, and clients waited 9 s. The trace shows the small answers evenly spaced, by 112 us at 3 Mbit/s, which is just what a limit on packets gives, and that must change no role.
-  Padded pings would draw large answers, but the backup's go to the primary too, so nothing would show that the backup hears any faster. Trains between the two replicas could, on one Ethernet. They have not been tried.
+  Padded pings would draw large answers, but the backup's go to the primary too, so nothing would show that the backup hears any faster. Trains between the two replicas could, on one Ethernet: see the third attempt below.
 
 **A failed attempt.** A primary whose own queue keeps clients waiting was made to yield without a warm spare too, as it does with one. In 2 of 50 simulated overloads of two machines the backup then took over and could do no better, which costs a copy for nothing. So it was undone, and not tried on a real card.
 
 **A second failed attempt: a switchover.** A reviewer proposed trains of probes between the replicas. They would time both cards in a row, so each direction's speed is that of the slower of one's way out and the other's way in, and the gateway's trains would have to say which. An overlay has no such path.
-That is one more probe for one of the two ways, and was not built. In its place the suspicion of the first attempt was made to ask for a switchover, which needs no probe, and costs no copy if it is wrong. A slow card then lags as the backup, and is dropped.
+That is one more probe for one of the two ways, and was not built then. In its place the suspicion of the first attempt was made to ask for a switchover, which needs no probe, and costs no copy if it is wrong. A slow card then lags as the backup, and is dropped.
 
 | two machines, on three crowded cores | as it is | with the switchover |
 |---|---|---|
@@ -44,3 +44,18 @@ That is one more probe for one of the two ways, and was not built. In its place 
 | 400 simulated full networks that fail a check | 0 | 66 |
 
 In 62 of those the status no longer said `congested`, in three the server's clock lost over 0.1 s, and in one the backup was dropped as silent. So it still breaks P3, and changes roles under mere load. It was not kept.
+
+**A third failed attempt: trains between the replicas.** With each train to the gateway, a replica sent its partner 16 small and 16 large frames. The partner timed their arrivals, and its card counted as slow if the large ones were spaced four times as widely as the small ones, and as any that the sender had timed.
+On the real programs, with two machines, the default storage and 5,000 requests a second on three crowded cores:
+
+| the primary takes in | it yields within 5 s, as it is | with the trains |
+|---|---|---|
+| 3 Mbit/s | 0 of 3 | 3 of 6, after 0.5 to 0.6 s |
+| 1 Mbit/s | not run | 2 of 4, after 1.8 and 1.9 s, perhaps by the gateway's trains. In one more it dropped its sound backup |
+| 3 Mbit/s, on an overlay | not run | 0 of 1, since no train is sent there |
+
+A train that passes gives the speed well: 3,197 us for a frame at 3 Mbit/s. But the queue before a slow card is soon full of the clients' packets, and then has room only for small frames. In the four failures on one Ethernet that were logged, 0 to 3 of a train's 16 large frames arrived while the card was slow, against 1 to 16 of the small.
+So the probe works by luck, or before the queue has filled, and the bug stays in half of the runs. To take the loss of large frames for the sign would take any full queue for a slow card, which is what the first two attempts did.
+It adds 20 kB to each train, at a card that is overloaded already, and a field to each heartbeat. It was not kept, and whether it changes roles under mere load was not measured.
+
+In one of the three runs without the trains, the busiest of 200 connections got no answer for 30 s, though the card was fast again after 5. That was not traced. In later runs clients' timers had backed off to several seconds.

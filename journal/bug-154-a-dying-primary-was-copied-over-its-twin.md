@@ -108,6 +108,18 @@ The last is the best bet, and was not kept. It makes an everyday update part the
 **A primary with a setback, whose backup is silent.** A backup that has died looks like one that stands still, and a file that an operator has removed everywhere looks like one that is lost. If that primary never went alone, one dead machine would stop a sound service for good, which P3 forbids.
 `Setback.ButADeadBackupIsDroppedWithinASecond` is that run. The loss takes two faults at once.
 
-**A backup that has lost a file which the server hasn't asked for lately.** Not tried. The image has only the hashes of the paths, so it would have to keep the paths, and the backup would have to look for each again and again.
+**A backup that has lost a file which the server hasn't asked for lately.** This was tried. The image kept the last 256 paths that the server had opened, and both guests looked for each once a second. The primary forgot one that it lacked, and the backup counted a setback. With the default storage:
+
+| | as it is | with that patrol |
+|---|---|---|
+| The backup loses the tariff: `protected` ends | not within 4 s | after 0.5 to 0.6 s in 3 of 3, but not in periodic mode, where no twin runs |
+| Then the primary is killed | the client is dropped, and nobody serves | the same in 3 of 3 |
+| The backup loses a file that the server never needs again | `protected` | not `protected`, with a forced checkpoint about each second |
+| So, and a thread hangs on the primary: its client is answered | 3 of 3 | 0 of 3, since those checkpoints copy the hang |
+
+So it saves no state by itself, since to know of the loss doesn't bring the file back. It only warns, and also for each file that was read once and then cleared away from the backup first. The forced checkpoints could be avoided by a sign of its own in place of a setback, but the first three rows would be as they are. It was not kept.
+
+No rule is right in both of these runs. The server has read a file, which then goes from the backup alone, and the primary dies before the next request. In one run the file is a tariff and the disk has failed, so the survivor must be given a kept copy. In the other it is a permit which an operator is revoking, backup first, so Linux's `ENOENT` is the right answer and a kept copy a wrong one.
+Until the operator reaches the dead primary, which is never, the machines see the same. A file in a volume has neither trouble. `test_nor_one_that_has_lost_it_since_the_server_last_asked` is expected to fail.
 
 **Tests.** [test_failing_disks.py](../tests/system/test_failing_disks.py); `Setback` in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc); the simulator's ailment "a failed disk", with `sim_catches_dying_primary_copied` and `sim_catches_failing_twin_protects`.

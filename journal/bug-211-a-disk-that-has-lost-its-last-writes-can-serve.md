@@ -73,6 +73,24 @@ The load was 2,000 requests a second on 200 connections, with the default storag
 | the test that is expected to fail | fails | **still fails** |
 
 It breaks P3, since a busy client needs about five round trips for its backlog, and each then waits for etcd. And the copy that was taken just before etcd fell silent still serves, as the proof above says that it must. It was not kept.
-A shorter wait, of perhaps 100 ms, should keep P3. It would close the 0.25 s in which etcd is well, and nothing else, and would put a write to etcd into every answer's latency, also with the input log. That variant was not built.
+A shorter wait, of perhaps 100 ms, should keep P3. It would close the 0.25 s in which etcd is well, and nothing else, and would put a write to etcd into every answer's latency, also with the input log. That variant is next.
 
-The wait of a sole disk had the same flaw with a slow etcd: [bug 1021](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md).
+The wait of a sole disk has the same flaw with a slow etcd: [bug 1021](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md).
+
+## A second try: they wait for at most 100 ms
+
+Each answer of a pair waited until etcd had the position of the primary's disk, or until 100 ms after that disk's sync. The load was as above. The two builds ran in turn, on three cores of a busy machine.
+To show the loss, the primary's disk was copied, one answer was given, both machines were frozen and lost power, the copy was put back, and the other disk was wiped.
+
+| | unchanged | with the wait |
+|---|---|---|
+| the copy serves, with etcd well | 2 of 2 | 0 of 2 |
+| the copy serves, with etcd cut off just before | 1 of 1 | **1 of 1** |
+| p50 in ms, with etcd well | 86, 25, 19 | 38, 32, 29 |
+| p50 in ms, with etcd paused | 17, 14 | **111, 112** |
+| p50 in ms, with etcd 200 ms away | 15, 15 | **109, 112** |
+| longest stall in s, with etcd paused | 0.05, 0.06 | 0.35, 0.35 |
+| longest stall in s, when the primary is killed | 0.47, 0.47 | 0.53, 0.54 |
+
+It keeps P3, and it narrows the bug, but it does not close it. Whenever etcd takes over 100 ms, as in each election, answers leave unnoted, and the copy serves as the proof says that it must.
+It was not kept. A whole version needs notices of the backup's disk and of the input log too, and a check in the simulator. Each pair would write to etcd once for each checkpoint, and be seven times slower whenever etcd is away. So the part of the bug in which etcd is well stays by choice, and the rest by the proof.

@@ -75,3 +75,38 @@ So the bounds are met narrowly or missed narrowly, and the bug stays open.
 The guess that a backlog waits for the guest was wrong. After a hung build the queue of input was empty within 0.2 s, and the answers then waited for [the pace](pacing-a-release.md), which is 100,000 frames a second against a load of 60,000.
 That pace keeps a tight network from overflowing, and a faster one was not tried on such a network. So it was left alone. A pace that rises while the network shows no queue is the next thing to try.
 The largest step of a rollback is now protecting the old guest again, at about 105 ms. It could be done while the new build is on trial.
+
+## Why a hung build cost over 2 s
+
+The main load was scaled to a tenth: 4,000 connections, 6,000 requests a second, and `service.max_frames_per_s = 10000`, with the default storage on three crowded cores. The build never became ready. Times are in ms, and no run had a wrong answer or a reset.
+
+| | until rolled back | longest wait of a client |
+|---|---|---|
+| As it was | 1,089 to 1,096 | 1,664, 1,727, 1,606, 1,510, 1,528 |
+| With no ceiling on the pace | 1,073, 1,095 | 1,188, 1,182 |
+| With ACKs that don't wait for [a fresh timestamp](a-timer-that-remembers.md) | 1,091 to 1,110 | 1,394, 1,383, 1,455 |
+
+So half of the main load's 2 s is the time that the build is allowed, and nearly all that follows the rollback is the pace. A client whose timer has run out needs three frames, and each waits behind one for every other such client: the answer, then the ACK, and then the answer to what it could not send before that ACK.
+
+**The cause** is that the default allowance was 1 s whatever was piling up behind it. **The fix:** without `--timeout`, the trial ends once its own time and three frames for each waiting packet come to 1.2 s, though never before 0.5 s. That covers a build that sleeps, spins or is merely slow. Small services keep their whole second, and `--timeout` means what it did.
+
+| the same model | until rolled back | longest wait |
+|---|---|---|
+| A first version, with 1.4 s for the two | 894 to 921 | 1,243 to 1,404, in six deploys |
+| With 1.2 s: a build that sleeps | 787, 675, 777 | 1,240, 1,047, 1,120 |
+| One that spins | 781, 768, 786 | 1,266, 1,093, 1,185 |
+| A sound one, until accepted | 97, 83, 102 | 115, 112, 179 |
+
+The model's rollback is 50 to 200 ms shorter than the main load's, and its drain about 0.3 s. At the main load a client has waited for 1.7 to 1.8 times a hung deploy's own stall, so 0.8 to 0.95 s should give 1.4 to 1.7. That is arithmetic: `./run bench deploy` measures it.
+
+**Cost.** With over 7,000 clients waiting, a sound build that needs between 0.5 and 1 s can be rolled back, and the command then names `--timeout`.
+
+**Not chosen, and not tried.** A faster pace, for the reason above. ACKs without the wait, which would leave clients' timers long for the next fault. And serving the oldest client's three frames first: with storage the backlog lies in the gate that waits for the disks, whose order is what keeps a connection's bytes in theirs.
+
+**Test.** `test_by_default_a_build_that_hangs_gets_less_time_if_the_backlog_will_be_slow`, in [test_deploy.py](../tests/system/test_deploy.py). The bug stays open for its bound of 0.5 s.
+
+## At the main load
+
+**The arithmetic was wrong, and the bound of 2 s is still missed.** In four runs of `./run bench deploy` on `2f9cb119`, on a calm host, the longest waits were 2,184, 2,272, 2,514 and 2,544 ms. Nothing was reset, lost or released alone.
+In the last, the hung build's trial did end after 613 ms, but clients were held for 1,342. A build that exits at once held them for 1,177, where an earlier build had taken 592. So the rollback itself takes about 0.7 s there, which the model of a tenth of the load did not show. Which fix slowed it is not traced.
+The shorter trial stays, since it takes 0.4 s off the time for which a hung build holds clients. No run compared it with the whole second on the same code.

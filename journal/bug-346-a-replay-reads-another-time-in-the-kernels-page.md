@@ -20,4 +20,4 @@ Each can leave the service down until an operator revives it, and only with the 
 | `CPUID`, where it can't be trapped | The same search found its bytes 40 to 99 times in each of the six, and the C library's loader has the instruction. That rule would end the log's use on such machines. To replace each with a trap, as for `RDRAND`, has not been tried. |
 | `RDRAND` inside another instruction | Its bytes occur 2 to 10 times in five of the six. No compiler jumps there, and whether a program does can't be decided. |
 
-**Tests.** `UnseenInput` in [libraries_test.cc](../tests/guest/libraries_test.cc), and [site_judge_test.cc](../src/io/launch/site_judge_test.cc).
+**Tests.** `UnseenInput` in [libraries_test.cc](../tests/guest/libraries_test.cc), and [site_judge_test.cc](../src/io/launch/site_judge_test.cc). The one for `CPUID` makes Linux refuse the trap, and is expected to fail.

@@ -11,6 +11,12 @@ Found by: four of 300,000 fresh seeds. Each verdict is one model's, from the tra
 
 My first guess for the first was that output of a deploy had left before the new build was accepted. But the primary had not yet logged that clients wait, so no trial had begun.
 
-**Open.** Each check needs a replacement that is as strict, and a reviewer for it.
+**Fix.** All three scripts had drifted, and passed with their own seeds. Each folder has a second one now, which fails without its fix. With the fixes, each passed all of 150 seeds.
 
-**Test.** `NoCheckFailsWhereNoPromiseIsBroken` in [scripted_test.cc](../tests/sim/scripted_test.cc) is expected to fail.
+| script | fix | before |
+|---|---|---|
+| `stamp_from_before_deploy` | The check stays, and the product changes: once a trial has passed, no batch has a stamp from before it. | 2 of 150 seeds |
+| `stale_park_in_deploy` | A trial begins when the guest is resumed from the last cut that it was given, and not from an earlier one. The state that the checks go by is then the one that a rollback would restore. | 2 of 150, with complaints of P1 and P6 |
+| `founded_twice` | The oracle forgets the first guest's clock in just the case in which it already allows a second founding: nothing has been released. | 17 of 150, with a slow arbiter that is rolled back |
+
+**Test.** `NoCheckFailsWhereNoPromiseIsBroken` and `NoCutAfterADeployHasAStampFromBeforeIt` in [scripted_test.cc](../tests/sim/scripted_test.cc).

@@ -17,5 +17,10 @@ A runtime of 0.1.0 knows no rehearsal, and ignored the order. It is now given th
 **What is left.** A server that outlives all that, and ends later still or of a later request, has answered clients with the signal in its state by then. No rollback may cross that, so it is a crash like any other: bug 82.
 An idle service has no request to try. One can't be made up, since Abreast doesn't know the protocol, and an old one would not be the next. Waiting for one fails as it does for [a deploy](bug-641-a-build-that-died-of-its-first-request-was-kept.md).
 
+**Why nothing else can close it.** Take two servers that behave alike, with the signal and without, until an input that has not come when the command returns, or for longer than any rehearsal. Then the signal makes one of them end. No rehearsal tells them apart, so the signal is given to both or refused to both, and to refuse both is to refuse every reload.
+Once it is given, there are two kinds of state to go on from. One from before the signal lacks any answer since (P1), and even without one it undoes a signal that was confirmed, which was [bug 336](bug-336-a-standby-undid-a-confirmed-signal.md). One from after it has the server's decision to end, in memory that Abreast can't read.
+
+To return while the signal is still on trial would put it in the primary's memory alone. [That was built for a deploy](bug-641-a-build-that-died-of-its-first-request-was-kept.md#a-deploy-that-returns-while-its-build-is-on-trial), which has the same trial, and was worse than the bug. It was not built again for signals. `abreast restart` ends such a state, and keeps the server's files.
+
 **Tests.** `test_a_signal_that_would_soon_end_the_server_is_refused` and those that follow it, in [test_signal.py](../tests/system/test_signal.py). `test_one_that_an_idle_server_heeds_only_at_its_next_request_is_refused` is expected to fail.
 The old runtime's is in [previous_release.py](../tests/system/previous_release.py), which needs that release's build.

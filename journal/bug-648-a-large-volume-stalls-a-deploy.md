@@ -22,6 +22,6 @@ Such a mapping now stays in the image as a stored memfd's does, if it has 1 MiB 
 
 **What still takes time.** Each name is a few records. The last row is the new server's own `mmap`, which is a copy in any guest. Mappings beyond the 64 places are copied, and `abreast restart` copies all.
 
-**Cost.** A runtime of 0.1.0 refuses these records, so a deploy back to it is rolled back if the files have 1 MiB. A kept mapping counts as memory until the new build unmaps or removes the file.
+**Cost.** A runtime of 0.1.0 refuses these records, so a deploy back to it is rolled back if the files have 1 MiB. A kept mapping that the new build leaves alone counts as its memory, [until that runs short](bug-1090-a-deploy-leaked-mapped-files.md).
 
 **Tests.** `test_a_volumes_size_does_not_add_to_the_stall` and `KeptFiles`, in [test_deploy.py](../tests/system/test_deploy.py).

@@ -21,6 +21,8 @@ Found by: outside testing.
 
 **Cost.** A thread for each such call. It is also quicker by up to seven round trips.
 
-**Open.** A write by `io_uring` or AIO doesn't show its arguments, as that entry explains. The only way that needs none is the third above.
+The same now holds for a write by AIO that is the only one of its `io_submit`.
 
-**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), those that name this bug. The append of 1,024 pieces failed before. `test_so_is_an_asynchronous_one` is expected to fail.
+**Open.** A write by `io_uring` doesn't show its arguments, as that entry explains, and nothing says which write of a batch of AIO's a request belongs to. The only way that needs neither is the third above, which was built and failed. That entry's refusal doesn't help: a first part looks like a whole append, and has been written by the time the second comes.
+
+**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), those that name this bug. The append of 1,024 pieces and that by AIO failed before. `test_so_is_one_by_io_uring` is expected to fail.

@@ -23,7 +23,7 @@ Where the partner has no disk that counts, its kept record is all that there is 
 Each way needs the stale replica's etcd to lack the later record, and every machine that remembers that record to be dead or out of reach, the spare included.
 The exception is a gap of under 1 s in one term of etcd's, after which a replica waits for nobody's word. Only the first way fits in that.
 
-**1. Members that forget without a restart,** as when their virtual machines are reverted with their memory, to a moment after the replica last read their `/metrics`. This can't be closed.
+**1. Members that forget without a restart,** as when their virtual machines are reverted with their memory, to a moment after the replica last read their `/metrics`. The argument below holds only if a replica may go alone at once. A reviewer refuted it by a wait of 1.2 s, which closes this way, and [breaks P3](#two-more-failed-tries).
 Assume that messages may be delayed or lost, and that nothing but etcd must be written before a replica goes alone. In run A the primary's machine dies at time t, and nothing else fails, though the backup's and the spare's messages are delayed, by less than P3 allows.
 In run B those two are cut off at t, and the primary goes alone, answers a client and dies. The members are then reverted to t, and the cut heals, all within that delay.
 The backup's memory, its disk, its clock and each message that it gets are the same in both. P3 forces it to serve in A, within 2 s, so it serves in B.
@@ -132,6 +132,22 @@ No other length helps. The wait must outlast every takeover that P3 covers, and 
 
 **Take no kept record for proof, where no disk counts.** That closes what is left of way 3 without storage, in one line. But the partner's return could then never end a wait, and `RestartedMembersTest.BackupWaitsUntilItsPartnersMachineIsBack` and one of `BalancerTest` failed.
 A power cut of the primary and two members, or behind a balancer a long election, would take a revival. That serves the same state on no better evidence, and resets every connection. It was undone.
-To hold the first answer until the record is synced was not built. Without a limit, a hung disk that nothing else needs would stop a takeover. With one, the hole stays for each disk that is slower.
+
+## A wait for the kept record's sync
+
+A new epoch's first answer waited until the kept record was synced, for at most 300 ms. It was tried on the real programs, without storage, once for each figure.
+The backup was paused, and the primary went alone, gave one answer, and lost power at once. etcd was put back, the primary's machine booted, and the backup woke.
+
+| each sync takes | unchanged | with the wait |
+|---|---|---|
+| no longer than usual | the old state serves | it doesn't |
+| 50 ms longer | it serves | it doesn't |
+| 300 ms longer | it serves | **it serves** |
+| a takeover's stall, on a usual disk and on that slow one | 0.21 and 0.22 s | 0.21 and 0.64 s |
+
+So it narrows way 3, and does not close it: the hole stays for each disk that is slower than the limit, full or hung. Without a limit, a replica that couldn't write its kept record gave no answer in 30 s after a single failure ([bug 960](bug-960-only-a-late-spare-knew-of-a-later-state.md#two-failed-tries-at-what-is-left)).
+
+The limited wait was not kept, and that is no failure of it: on a sound disk it works. It puts two syncs into each takeover that needs no disk today, and the simulator's kept records take no time, so nothing would have checked it.
+To finish it, give those a delay and a loss there, and have `Primary::arbiter_allows_until` wait for `KeptRecord`, unless the epoch began by a switchover. It matters only where the partner's disk doesn't count.
 
 One more way was found, and narrowed: [bug 960](bug-960-only-a-late-spare-knew-of-a-later-state.md).

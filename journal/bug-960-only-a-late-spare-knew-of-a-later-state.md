@@ -23,3 +23,20 @@ Each notice of a disk's position now has the time of day. If the disk was writte
 Nor does a wipe's restoration await a spare that was cold, or a second spare if one has answered.
 
 **Tests.** Two in [test_late_disks.py](../tests/system/test_late_disks.py), which both failed before, and `NorWhileTheSpareIsThatThePairHad`. The simulator has no check of it: its kept records never fail to be written.
+
+Two gaps in this fix were closed later: bugs [1100](bug-1100-etcd-had-forgotten-the-spare-too.md) and [1102](bug-1102-a-spare-with-an-empty-disk-vouched.md).
+
+## Two failed tries at what is left
+
+`test_the_spare_is_awaited_however_late_etcds_snapshot_was_taken` and `test_and_by_a_restoration_though_it_was_cold` show it, and are expected to fail. In both, the backup's disk hangs as the primary dies. Each try was built, and run once beside the unchanged programs.
+
+| | unchanged | always await a spare that ran lately | answer only once the new record is kept |
+|---|---|---|---|
+| the first test | an old state serves | it waits | nothing to lose, since no answer left |
+| the second | an old state is restored | **an old state is restored** | likewise |
+| a plain power cut, and the spare stays off | the service returns | **it stays down** | not run |
+| the primary dies as the backup's disk hangs | an answer after 0.75 s | not run | **none in 30 s** |
+| the primary dies, and the backup can't write the folder of its kept record, though the status says `protected` | an answer after 0.26 s | not run | **none in 30 s** |
+
+The first try makes each power cut depend on a machine that holds nothing, and still misses a spare that nobody has recorded. No wait can cover that one: it may first start after the last write to either replica's disk and after the snapshot.
+So only the survivor's silence closes the bug, and that is the second try. A survivor that can't write its disk then never answers, though it has the only living state and a sound spare beside it. In the last row that breaks P3. Neither was kept.

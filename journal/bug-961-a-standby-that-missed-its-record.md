@@ -11,4 +11,9 @@ Found by: outside testing.
 **Fix.** A replica that has seen the loss takes up its partner's later record, if that names it as the standby and the partner has seen the loss too. It goes on distrusting etcd. It is then just where a standby is that read the record in time: it keeps its state, writes nothing, and gives its promise. One that has seen another history does not do this.
 As with any standby, the record is then put back by `abreast restore-record` on the primary. Only a primary that has a backup repairs a rollback by itself.
 
-**Test.** `MissedStandbyTest` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**A way that this missed.** The simulator's new check failed in 1 of 2,000 runs. etcd had gone back only a few writes, and still showed the record with the standby. The loser heard of the loss from its partner while a write of its own was unanswered, and then read that record.
+A later epoch at an etcd that is distrusted passes for another history, so only a revival was left. Now it doesn't, if etcd and the partner show the same record, and no other branch or copy has been seen. None of the 2,000 then failed.
+
+The loser takes the record up only once its unanswered writes are given up, which takes 2 s, and not while `restore-record` is being run on it. An operator who came after 2 s and kept running that command on both got a revival in 34 of 500 runs. So the simulator's waits for 3 s.
+
+**Test.** `MissedStandbyTest` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc); `sim_missed_standby` and `sim_catches_standby_keeps_earlier_record`.

@@ -14,8 +14,11 @@ Found by: outside testing.
 - Beside a replica that has got nowhere for `claim_timeout_ms`, copies are looked after and begun as usual.
 - The machine's status has its `copies` even while a replica answers for it.
 
-**What is left.** A file of the server's that the machine lacks shows only at the end of a join, and a join takes the machine. It can't know that the file has come but by trying, and a pair without a backup goes before another's warm copy. So such a try still costs the copies. While the spare has any, its wait now goes on doubling, to 256 s in place of 8.
+A file of the server's that the machine lacks shows only at the end of a join, so at first each such try still cost the copies. Now a join at a place where the machine has failed before keeps them until it has succeeded, as long as a fifth of the memory is free.
+Such a try still keeps the machine from its other pairs, so while it has copies its wait goes on doubling, to 256 s in place of 8.
 
-**Cost.** The copies' memory is freed up to 50 ms after a join has begun, and not before it. A spare that lacked a file can take 256 s to try again, unless it is restarted.
+**The first try ends them, as any join does.** Nothing tells it from one that will succeed, and those are nearly all. To keep the copies through every join would keep other spares from those pairs for minutes, while each pair counted on a machine that was taken.
 
-**Tests.** `UnfillablePlace` in [test_fleet.py](../tests/system/test_fleet.py), and the tests of claims that make way, and of the longer wait, in [fleet_agent_test.cc](../src/protocol/fleet/fleet_agent_test.cc).
+**Cost.** The copies' memory is freed up to 50 ms after a join has begun, and not before it. A spare that lacked a file can take 256 s to try again, unless it is restarted. A pair that fails during such a try waits for this spare in vain, for as long as it waits for any.
+
+**Tests.** [test_fleet_files.py](../tests/system/test_fleet_files.py), `UnfillablePlace` in [test_fleet.py](../tests/system/test_fleet.py), and the tests of claims that make way, and of the longer wait, in [fleet_agent_test.cc](../src/protocol/fleet/fleet_agent_test.cc).

@@ -8,6 +8,6 @@
 
 **Fix.** Until it listens, such a server gets batches for its timers without a lease. They bring no packets, and nothing leaves.
 
-**Not tried.** By reading, a restart's 20 s also run out while etcd is away, whatever the setting.
+A restart's 20 s also ran out while etcd was away, which is [bug 1093](bug-1093-an-outage-of-etcd-used-up-a-restarts-way-back.md).
 
 **Test.** `test_a_server_that_may_not_serve_alone_has_its_timers_until_it_listens`, in [test_restart.py](../tests/system/test_restart.py).

@@ -260,7 +260,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 476 | [A faulty machine restarts, and keeps the spare out](bug-476-a-faulty-machine-restarts-and-keeps-the-spare-out.md) | fixed |
 | 477 | [Two kills pass for a request that crashes the server](bug-477-two-kills-pass-for-a-request-that-crashes.md) | fixed |
 | 482 | [Random losses are blamed on a machine](bug-482-random-losses-are-blamed-on-a-machine.md) | **open**, wholly or in part |
-| 483 | [Four checks ask for more than is promised](bug-483-four-checks-ask-for-more-than-is-promised.md) | **open**, wholly or in part |
+| 483 | [Four checks ask for more than is promised](bug-483-four-checks-ask-for-more-than-is-promised.md) | fixed |
 | 484 | [SACK blocks were read out of order](bug-484-sack-blocks-were-read-out-of-order.md) | fixed |
 | 485 | [A timer swallowed a stray signal](bug-485-a-timer-swallowed-a-stray-signal.md) | fixed |
 | 600 | [A sick primary outlasted its turn](bug-600-a-sick-primary-outlasted-its-turn.md) | fixed |
@@ -409,7 +409,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 956 | [A long rehearsal blames the signal](bug-956-a-long-rehearsal-blames-the-signal.md) | fixed |
 | 910 | [A restart resets no waiting client](bug-910-a-restart-resets-no-waiting-client.md) | **open**, wholly or in part |
 | 1020 | [A lone primary that was short of memory stopped saving when a backup tried to join](bug-1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md) | fixed |
-| 1021 | [With storage, a takeover beside a slow etcd stalled clients for 3 to 5 s](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md) | fixed |
+| 1021 | [With storage, a takeover beside a slow etcd stalled clients for 3 to 5 s](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md) | **open**, wholly or in part |
 | 1022 | [A rollback during the strike of a disk was never repaired](bug-1022-a-rollback-during-a-strike-was-never-repaired.md) | fixed |
 | 1030 | [Two stops at once both failed](bug-1030-two-stops-at-once-both-failed.md) | fixed |
 | 1031 | [`stop` hid an order to restart](bug-1031-stop-hid-an-order-to-restart.md) | fixed |
@@ -417,7 +417,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1033 | [After a renaming, the only advice was to revive](bug-1033-a-renamed-machine-was-advised-to-revive.md) | fixed |
 | 1034 | [An answer of a deploy's trial left after a revival](bug-1034-a-trials-answer-left-after-a-revival.md) | fixed |
 | 1040 | [A deploy gave a stored memfd a new inode number](bug-1040-a-deploy-renumbered-a-stored-memfd.md) | fixed |
-| 1050 | [A fleet's pair misses a quick restart of etcd, and then can't lose a replica](bug-1050-a-fleet-misses-a-quick-restart-of-etcd.md) | **open**, wholly or in part |
+| 1050 | [A fleet's pair misses a quick restart of etcd, and then can't lose a replica](bug-1050-a-fleet-misses-a-quick-restart-of-etcd.md) | fixed |
 | 1060 | [A new runtime scaled the windows of old connections wrongly](bug-1060-a-new-runtime-scaled-old-windows-wrongly.md) | fixed |
 | 1061 | [The package lacked three examples](bug-1061-the-package-lacked-three-examples.md) | fixed |
 | 1070 | [The lab's `restart` waited for ever for a stop that had failed](bug-1070-the-labs-restart-waited-for-a-failed-stop.md) | fixed |
@@ -428,19 +428,42 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 970 | [`abreast signal` crashed in a fleet](bug-970-a-signal-crashed-its-command-in-a-fleet.md) | fixed |
 | 971 | [The certificate for etcd expired in silence](bug-971-the-certificate-for-etcd-expired-in-silence.md) | fixed |
 | 972 | [A fleet's warm spare was taken for a dropped backup](bug-972-a-warm-spare-was-taken-for-a-dropped-backup.md) | fixed |
-| 973 | [A place that a spare could not fill ended its copies of other pairs](bug-973-an-unfillable-place-ended-a-spares-copies.md) | **open**, wholly or in part |
+| 973 | [A place that a spare could not fill ended its copies of other pairs](bug-973-an-unfillable-place-ended-a-spares-copies.md) | fixed |
 | 974 | [In a fleet, every alert ended an hour into a service's outage](bug-974-a-fleets-alert-ended-during-an-outage.md) | fixed |
 | 975 | [Bugs 975 and 976: with `when_alone = "pause"`, a server never came to listen](bug-975-a-server-that-could-not-serve-alone-never-listened.md) | fixed |
 | 980 | [An append by `RWF_APPEND` overwrote another machine's](bug-980-an-append-by-a-flag-overwrote-data.md) | **open**, wholly or in part |
 | 981 | [An open that may create its file gave `ESTALE`](bug-981-an-open-gave-estale.md) | fixed |
 | 982 | [An overload by costly requests had no note](bug-982-an-overload-by-costly-requests-had-no-note.md) | fixed |
 | 984 | [After both FINs, a connection still had a peer](bug-984-a-closed-connection-still-had-a-peer.md) | fixed |
-| 990 | [Once a mount has ended, `sendfile` serves its cached pages](bug-990-an-ended-mount-leaves-cached-pages.md) | **open**, wholly or in part |
+| 990 | [Once a mount has ended, `sendfile` serves its cached pages](bug-990-an-ended-mount-leaves-cached-pages.md) | fixed |
 | 991 | [In an outage, reads queued at the hook](bug-991-reads-queued-at-the-hook.md) | fixed |
 | 992 | [A gathered write passed the limit on a file's size, and a later write was dropped](bug-992-a-gathered-write-passed-a-limit.md) | fixed |
 | 993 | [Through a mount, a read breaks the reader's own write lease](bug-993-a-read-breaks-the-readers-own-lease.md) | **open**, wholly or in part |
 | 994 | [A worker of `io_uring` was taken for its parent](bug-994-a-worker-was-taken-for-its-parent.md) | fixed |
 | 995 | [A switchover without a copy kept the backup's hang](bug-995-a-switchover-without-a-copy-kept-the-backups-hang.md) | fixed |
 | 996 | [A switchover without a copy stalled clients for over 2 s](bug-996-a-switchover-without-a-copy-stalled-clients.md) | fixed |
-| 997 | [A stopped service waits for its spare](bug-997-a-stopped-service-waits-for-its-spare.md) | **open**, wholly or in part |
-| 998 | [A power cut just after a slow takeover needs a revival](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md) | **open**, wholly or in part |
+| 997 | [A stopped service waits for its spare](bug-997-a-stopped-service-waits-for-its-spare.md) | fixed |
+| 998 | [A power cut just after a slow takeover needs a revival](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md) | fixed |
+| 1160 | [A test failed its own client's dial](bug-1160-a-test-failed-its-own-clients-dial.md) | fixed |
+| 1080 | [A failure during a restart lost the resets](bug-1080-a-failure-during-a-restart-lost-the-resets.md) | fixed |
+| 1110 | [A restart waited for a spare that had just died](bug-1110-a-restart-waited-for-a-dead-spare.md) | fixed |
+| 1120 | [An asynchronous write that failed cut off other machines' bytes](bug-1120-a-failed-asynchronous-write-cut-the-file.md) | fixed |
+| 1094 | [A new service that pauses could not dial before it listened](bug-1094-a-new-service-that-pauses-could-not-dial.md) | fixed |
+| 1106 | [A connection to itself ended unlike Linux's](bug-1106-a-connection-to-itself-ended-unlike-linuxs.md) | fixed |
+| 1140 | [For a moment after a quick restart of etcd, a protected pair can't lose a replica](bug-1140-a-pair-misses-a-restart-of-etcd-for-a-moment.md) | **open**, wholly or in part |
+| 1090 | [A deploy leaked the old build's mapped files into the new one's memory](bug-1090-a-deploy-leaked-mapped-files.md) | fixed |
+| 1091 | [Sound reloads were refused as if they dropped clients](bug-1091-sound-reloads-were-refused.md) | **open**, wholly or in part |
+| 1092 | [The wrong certificates for etcd were judged](bug-1092-the-wrong-certificates-were-judged.md) | fixed |
+| 1093 | [An outage of etcd used up a restart's way back](bug-1093-an-outage-of-etcd-used-up-a-restarts-way-back.md) | fixed |
+| 1100 | [An old disk served, since etcd had forgotten the spare too](bug-1100-etcd-had-forgotten-the-spare-too.md) | fixed |
+| 1102 | [A spare with an empty disk vouched for an old state](bug-1102-a-spare-with-an-empty-disk-vouched.md) | fixed |
+| 1103 | [A primary and its joiner took each other for rivals](bug-1103-a-primary-and-its-joiner-took-each-other-for-rivals.md) | fixed |
+| 1104 | [A backup that has rebooted can't vouch for its primary](bug-1104-a-rebooted-backup-cannot-vouch-for-its-primary.md) | **open**, wholly or in part |
+| 1105 | [Some overloads have no note](bug-1105-some-overloads-have-no-note.md) | **open**, wholly or in part |
+| 1107 | [A guest's backlog passes for a backup that clients don't hear](bug-1107-a-backlog-passes-for-an-unheard-backup.md) | **open**, wholly or in part |
+| 1130 | [`abreast check` advised releases that don't exist](bug-1130-check-named-releases-that-do-not-exist.md) | fixed |
+| 1161 | [An overtaken answer cost a takeover a round trip](bug-1161-an-overtaken-answer-cost-a-takeover-a-round-trip.md) | fixed |
+| 1095 | [The upgrade from 0.1.0 forgets a signal's id](bug-1095-an-upgrade-forgets-a-signals-id.md) | an upgrade step |
+| 1150 | [A late summons leaves a slow primary alone](bug-1150-a-late-summons-leaves-a-slow-primary-alone.md) | **open**, wholly or in part |
+| 1162 | [In periodic mode, a caught fault can pass for a crash](bug-1162-a-caught-fault-can-pass-for-a-crash.md) | **open**, wholly or in part |
+| 1170 | [Any spare's word ended the wait for the pair's own](bug-1170-any-spare-could-vouch.md) | **open**, wholly or in part |

@@ -29,6 +29,16 @@ HAProxy takes SIGHUP, but only prints its state, which the manual now says. Its 
 
 **Not explained.** The JVMs are short of processor time on such cores. The gateway's clients waited for 1.2 s with no chore at all, and its restart was followed by a failover. The counters' clients waited 4.0 s around the reload, which itself took 1.1, and 3.8 s around the save. Neither was traced.
 
+## A second time
+
+With the fixes of bugs 335, 973 and 1090 to 1093 as they were first written, the same 30 cases held three times in a row: 90 runs of 90, three at once.
+Redis, memcached, both nginx, both HAProxy, PgBouncer and Node went through the same chores once more, with the same verdicts, four labs at once on three cores. Clients waited for at most 1.0 s for a signal or a deploy, and 3.7 for a restart.
+
+- One of HAProxy's deploys was given up before it changed anything, since the crowded primary kept standing still and was replaced.
+- Just after the restore, PgBouncer turned seven new clients away with its own "server login has been failing", and then served. That was not traced.
+
 ## What may stay
 
-Bugs 335, 337 and 142 were not measured again. By their entries, an upgrade keeps clients waiting for about 0.3 s, and a sound deploy for 0.4 to 0.8. A build that hangs, at the main load, has taken 2.0 to 2.3 s, and so is not under 2 s.
+Bugs 337 and 142 were not measured again. By their entries, an upgrade keeps clients waiting for about 0.3 s, and a sound deploy for 0.4 to 0.8. A build that hangs [now gets less time](bug-335-a-deploy-stalls-clients-for-too-long.md#why-a-hung-build-cost-over-2-s) under load.
+
+On `62f094dc` 64 runs were made, four at once beside other tests, and 62 held. Twice Redis with a wrong `--databases` was accepted and then kept crashing, with stalls of 2.9 and 3.9 s. By reading, its loading outlasted the 1 s that a trial waits for idleness, which is bug 641's remainder. Alone on those cores that case held three times of three.

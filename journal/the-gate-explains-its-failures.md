@@ -77,7 +77,7 @@ The run was ended after its unit tests. Its system tests, but for `FiftyPairs`, 
 |---|---|
 | `VerifiedWarmSpare`, in an earlier run | [Bug 890](bug-890-a-standing-backlog-kept-the-spare-cold.md), which is fixed. |
 | Two of `Shortages` | [Bug 1020](bug-1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md), which is fixed. |
-| `SlowEtcd`, answers that come a little late | A stall of 3.3 s: [bug 1021](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md), which is fixed. |
+| `SlowEtcd`, answers that come a little late | A stall of 3.3 s: [bug 1021](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md), whose fix was undone. |
 
 ## Seeds that were not traced
 
@@ -121,8 +121,69 @@ It passed, in 35 minutes. The three planted bugs were aimed anew, and the plain 
 `CTEST_LINE` reads a verdict of two lines. The upgrade's test passed 11 more runs and stays untraced, but the lab now says how a machine ended.
 The objections about rule 25's planted bugs and docs/promises.md are met. A reviewer of the later changes found three tests looser, and that is open:
 
-- The simulator's check of a sole disk trusts the product's own mark of bug 1021, and doesn't bound when that is set.
-- A fleet's random faults now wait out the moment that shows bug 1050, which has a marked test of its own.
-- `Shortages` with `--stored` can pass without meeting a shortage.
+- The simulator's check of a sole disk trusts the product's own mark of bug 1021, and doesn't bound when that is set. Since then [the mark is gone](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md), and so is the check's exception.
+- A fleet's random faults now wait out the moment that shows bug 1050, which has a marked test of its own. **Mended:** that bug is fixed, and the wait is gone.
+- `Shortages` with `--stored` can pass without meeting a shortage. **Mended:** [it demands the reason again](bug-1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md).
 
-`test_but_gets_no_file_that_another_user` would also pass if every `open` failed. Among 14 tests at a time, the SYN flood of `Hogs` once more missed its limit of memory, by 1 MiB.
+`test_but_gets_no_file_that_another_user` would also have passed if every `open` failed. It now also has two users create one name at once, and demands that the maker gets the file, and the other `EACCES` unless the mode lets it in. Among 14 tests at a time, the SYN flood of `Hogs` once more missed its limit of memory, by 1 MiB.
+
+## Three failures on crowded cores, traced
+
+These ran on four cores of a busy machine.
+
+**The SYN flood's memory.** The growth from the second wave to the fifth was measured, with each mapping's share.
+
+| labs on those cores | the pair | the larger machine |
+|---|---|---|
+| one or two, in three runs | stayed in epoch 1 | 512 to 514 MiB, and then 515 at most |
+| four | lost its backup, which "could not keep up", in all four, and joined it again | 548 and 558 MiB in the two that ran to the end, and no more three waves later |
+
+So a join under the flood leaves 35 to 45 MiB, mostly on the heap, and the misses of 546 and 564 MiB fit that. Their logs are gone, so it isn't proved for them. The test looked at the memory before the epoch, and so named the symptom. It now looks at the epoch first, with the same limits.
+The flood overloads a lab that has one core, and two labs on four cores pass. The gate gives it four of its own.
+
+**The hogs' 768 bytes.** With three labs on four cores, their buffers took 18 MB and were full within 2.5 s, and nothing more was taken in the next 11 s. The test allows 5 s. So that was probably the end of the filling, on a machine over twice as slow. It was not provoked.
+
+**The fleet's warming test.** Beside a SYN flood it failed with a stall of 2.03 s, around a takeover. Its median wait was 242 ms, so it was overloaded throughout. The cause is `--verify`, which [is too slow for the bound](../docs/promises.md).
+
+| three warm pairs, and no fault | cores in use | median wait | longest |
+|---|---|---|---|
+| verified | 3.0 | 61 to 77 ms | 536 to 742 ms |
+| not verified | 2.1 | 1.5 ms | 16 to 26 ms |
+
+It failed again beside one small lab, with 2.03 s: a request had waited 0.6 s when the primary died, and the verified join then took 1.06 s.
+The test is unchanged, and can still fail where its four cores are shared. It was given six, but a reviewer found that looser, and it was undone. Two tests, one with the bound and one that verifies, were proposed and not tried.
+
+**`--stored`.** At `d9eda699` 115 of its 120 tests ran, two at a time, and all passed. The four of `Shortages` ran later, on four cores and not eight. The one test of `test_overload` that declares twelve cores did not run.
+
+**One more seed of [bug 178](bug-178-a-thin-link-stalls-three-machines.md),** by its trace: 130179270842270 with `--overload`, in one run of that test's 600. A thin link healed while the standby was being asked to take over.
+
+## The run on `d9eda699`, and a review at `2f9cb119`
+
+`d9eda699` passed here, and failed in CI by [bug 1160](bug-1160-a-test-failed-its-own-clients-dial.md). A reviewer who wrote none of it then read the changed tests, and ran nothing. The verdicts are model-labelled.
+
+The three earlier objections are met. The sole-disk check has lost both exceptions. The fleet's `endure` has lost its wait. `Shortages` demands the logged reason again, and only bug 1020's own test accepts a join that fits.
+
+Two changes are looser.
+- `WarmSpares` has six cores, and had four. That eases a fault test after it failed. It failed beside a SYN flood on shared cores, and the entry shows no failure on four of its own. The two tests of that class that don't verify gain the cores too. It has four again.
+- `SlowEtcd` with `--stored` was a hard test, and is now marked for bug 1021. Its steps and limit are the same. That is the honest price of undoing that fix.
+
+| change | verdict |
+|---|---|
+| `make_clients_ask` | As strict. An entry with no MAC asks once a second by itself, and no test of silence listens for under a second. |
+| 483, the start of a trial | As strict. It only moves the state that is judged to the deploy's own cut. |
+| 483, a second founding | As strict. The clock is forgotten only where nothing has been released. |
+| 483, the stamp | Unchanged, and its mark is gone. |
+| The sole disk, and `slow_arbiter_not_awaited` | Stricter. The three unit tests that went had tested the mark that was undone. |
+| `Shortages` | Stricter. With `--stored` it now runs without spinning and without glibc's stack cache, so only bug 1020's test has helpers. |
+| `Hogs` | The same assertions in another order. |
+| The simulator's gateway, `needs_no_revival`, `ip_lost_percent` | As strict. The new knobs are off unless a script asks. |
+| The mount's tests, `joining_test`, the fleet's test of 1050 | As strict or stricter. `EPERM` for `ENOTCONN` is still an error, and no longer marked. |
+| `542b0b7a` | It removes only tests of the code that it removes, and `copier.cc` is stricter. `test_nor_by_a_switchover` is marked, and has lost its run without storage and its `verify`. Bug 6 lists that way. |
+
+These could fail by chance on a host that steals a third of the processor. None is likely.
+- `test_the_next_start_needs_no_spare` and `test_it_needs_no_spare_that_has_just_died`: a last write to etcd that is 0.75 s late makes the service await the spare.
+- `test_by_default_a_build_that_hangs...`: 6,000 requests a second under a ceiling of 10,000 frames, with a second deploy straight after the first. It needs 667 waiting entries before the second is up.
+- `test_only_the_first_try_at_that_place...`: it needs a fifth of the machine's memory free, and no false alarm in pair1.
+- `UnansweredEnrolment`: one false alarm before it begins makes `has_enrolled` true too early.
+- `Hogs`' flood still fails if the pair loses its backup. Only the message has changed.
+- `TenPairs` and `FiftyPairs` have not run with the new pings. Two of three that fail end `protected`.

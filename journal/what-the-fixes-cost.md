@@ -90,3 +90,21 @@ With storage and a warm spare, on a virtual machine with 32 EPYC cores that ran 
 | | 6 and 1 | 797, 900 | 602, 660, 625 | 317, 305, 308 |
 
 No answer was wrong, no stall reached 2 s, and the kills of the first benchmark released nothing alone. The second doesn't count that. A lost backup costs about 0.1 s more than it did. For the primary, the host's noise hides any change.
+
+## The whole of the fixes, at `2f9cb119`
+
+By `./run bench main --seconds 8`, and the small load for 5 s, on an otherwise idle virtual machine with 32 EPYC cores, in turn. Every answer was right. Times are in ms. The host stole 9 s from each of the two runs that have a star, and nothing from the others.
+
+| load | commit | p50 | p99 | longest wait | a checkpoint's pause |
+|---|---|---|---|---|---|
+| main | `94e9f9b8` | 3.2, 2.7, 2.8 | 7.5, 7.2, 6.2 | 14, 26, 25 | 0.21, 0.21, 0.21 |
+| | `2f9cb119` | 8.7, 7.3, 10.3 | 16.6, 18.5, 19.8 | 87, 30, 28 | 2.6, 2.4, 3.0 |
+| main, `--storage none` | `94e9f9b8` | 0.10, 0.11, 0.10 | 0.31, 0.36, 0.34 | 8, 5, 6 | 0.09, 0.09, 0.08 |
+| | `2f9cb119` | 0.25*, 0.14, 0.16 | 91*, 4.1, 4.1 | 306*, 16, 19 | 4.0*, 2.7, 2.9 |
+| small | `94e9f9b8` | 2.1, 2.2, 2.2 | 4.8, 4.8, 5.2 | 9, 11, 11 | 0.10, 0.11, 0.11 |
+| | `2f9cb119` | 7.2*, 2.4, 2.4 | 21.9*, 7.6, 5.3 | 39*, 39, 9 | 0.68*, 0.36, 0.37 |
+
+So the cost is still that of the first fixes: p99 is 2.6 times what it was, and 12 times without storage. The later fixes added nothing that these runs can show.
+
+**A rollback is slower.** In `./run bench deploy`, a build that exits kept clients waiting for 1,969, 2,087, 2,027 and 2,326 ms. The figure in the manual had been 1,159. See [bug 335](bug-335-a-deploy-stalls-clients-for-too-long.md#at-the-main-load).
+`./run bench volume` did not end within the 100 s that it was given, in three runs, so the mount has no new figure.

@@ -52,3 +52,31 @@ A reviewer read the attempts that followed, and ran nothing. The arguments of 15
 | 211 | A wait of 100 ms for etcd |
 | 641 | A deploy that returns while its build is still on trial |
 | 980 | Reading AIO's request while its caller sleeps, or refusing asynchronous writes at a stale end |
+
+Since then the waits of [83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md#a-wait-for-the-kept-records-sync) and [211](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md#a-second-try-they-wait-for-at-most-100-ms) were built. Each narrows its bug, neither closes it, and neither was kept.
+Two tries at [what is left of 960](bug-960-only-a-late-spare-knew-of-a-later-state.md#two-failed-tries-at-what-is-left) failed. [29's generation ID](bug-29-a-copy-of-a-lone-primary-served-its-old-state.md#the-virtual-machines-generation-id) has an argument, which no reviewer has read, and no attempt.
+
+## A fourth review, at `2f9cb119`
+
+Each way of the third review was then tried or argued, but for bug 6's power cut, and each bug's entry says how. A new reviewer read those entries, and ran nothing. The verdicts are model-labelled.
+
+| bug | verdict |
+|---|---|
+| 81, 82, 154, 227, 410, 641, 643, 671 | Covered. |
+| 107 | Covered by three failed attempts. The third saved half of the runs, and its harm was not measured. |
+| 990 | Fixed, though not tried under systemd. |
+| 6 | Untried: a contest sent as input; a switchover without a copy where the drift is small; each disk storing its own guest. The entry's table has no row for a backlog, or for a connection that is backed up. |
+| 7 | The second path worked, and was left as a feature. That is neither a failure nor a proof. |
+| 9 | The two proofs stand. Untried: learn beforehand, by a few hairpins, that the gateway forwards. That would find a card which passes no IP behind a gateway without pings. |
+| 29 | The pair is covered. A lone primary's wait was dropped for a stall that bug 1021 now accepts for a sole disk, so it is a choice. `vmclock` is untried. |
+| 71 | Nothing was tried for the old runtime. Soft-dirty bits need no help from the guest. |
+| 83 | The wait for the kept record's sync worked, and is unfinished. The wait after a long gap is a choice too. |
+| 211 | The wait of 100 ms closed the part in which etcd is well, and kept P3. It was dropped for its cost, so it is no failed attempt. The rest is proved. |
+| 225 | The pure computation is proved. Bug 794's entry says that an early job can't be told from a hang, which holds only for one that outlasts the bound. The takeover comes after 300 ms. Untried: allow it the 750 ms of periodic mode. |
+| 415 | Proved for over 2 s. Untried: keep the slow machine as a holder of checkpoints. |
+| 604 | Neither. Nobody has run it on so crowded a host since the fixes. |
+| 672 | `io_uring` is covered. Untried for a batch of AIO's: find the request's write by its bytes, as `find_intent` does for one. |
+| 960 | Covered, but for a second spare: one spare's word ends the wait for all. Untried: keep the warm spare's name in the kept record. |
+| 980 | Untried on the old runtime: refuse an unseen write at a known end, or ask for the size first. |
+
+Since then a small load on crowded cores has shown [bug 1150](bug-1150-a-late-summons-leaves-a-slow-primary-alone.md), which has a fix left to try.

@@ -9,11 +9,13 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr double kDefaultTimeoutS = 1;
+
 struct Options {
   Target target;
   std::vector<std::string> command;
   std::optional<size_t> cores;
-  double timeout_s = 1;
+  std::optional<double> timeout_s;
   bool confirmed = false;
   bool drops_store = false;
   bool as_json = false;
@@ -37,9 +39,10 @@ replica::DeployOrder order_for(const config::Config& config, const Options& opti
                       .environment = config.guest.environment,
                       .cores = options.cores.value_or(config.guest.cores),
                       .runtime = config.guest.runtime},
-          .allowed_ms = static_cast<uint32_t>(options.timeout_s * 1000),
+          .allowed_ms = static_cast<uint32_t>(options.timeout_s.value_or(kDefaultTimeoutS) * 1000),
           .may_lose = options.confirmed || options.drops_store,
-          .drops_store = options.drops_store};
+          .drops_store = options.drops_store,
+          .heeds_backlog = !options.timeout_s};
 }
 
 Json attempt(const config::Config& config, const replica::DeployOrder& order) {
@@ -103,8 +106,8 @@ void add_deploy_command(CLI::App& app) {
       ->check(CLI::Range(size_t{1}, guest::kMaxCores));
   command
       ->add_option("--timeout", options->timeout_s,
-                   "Seconds for the old build to end and the new one to be ready. Clients wait")
-      ->capture_default_str()
+                   "Seconds for the old build to end and the new one to be ready. Clients wait. "
+                   "By default 1, or down to 0.5 if they would wait for over 2")
       ->check(CLI::Range(0.01, 600.0));
   command->add_flag("--yes", options->confirmed,
                     "Goes on even if the server loses its memory and its connections");

@@ -8,9 +8,12 @@ namespace {
 std::optional<std::string> reason_against(const Installed& installed,
                                           const replica::Testimony& running) {
   const std::string& name = running.witness.name;
-  if (!running.versions) {
+  // Its builds from before there was storage name no versions.
+  if (!running.versions || running.versions->abreast == "0.1.0") {
     return fmt::format(
-        "{} runs a release from before 0.2.0. Install that one again, or start the service afresh",
+        "{} runs 0.1.0, which no later release can join. If `abreast status` names disks that "
+        "count, run `abreast stop`, upgrade every machine, and start them. Otherwise the service "
+        "has to start afresh. See \"From 0.1.0\" in upgrading.md",
         name);
   }
   const replica::Versions& ours = installed.versions;

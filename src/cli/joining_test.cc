@@ -24,7 +24,15 @@ TEST(Joining, ThePreviousReleaseAndTheNextAreJoined) {
 TEST(Joining, NoReleaseMayBeSkipped) {
   EXPECT_THAT(verdict_on({{"0.2.0", {29, 29}, 1, "of 0.2"}}), HasSubstr("in between"));
   EXPECT_THAT(verdict_on({{"0.6.0", {32, 33}, 2, "of 0.4"}}), HasSubstr("Install that one"));
-  EXPECT_THAT(verdict_on(std::nullopt), HasSubstr("before 0.2.0"));
+}
+
+TEST(Joining, AServiceOfTheFirstReleaseHasToBeStopped) {  // bug 1130
+  for (const std::string& verdict :
+       {verdict_on({{"0.1.0", {27, 27}, 1, "of 0.1"}}), verdict_on(std::nullopt)}) {
+    EXPECT_THAT(verdict, HasSubstr("runs 0.1.0"));
+    EXPECT_THAT(verdict, HasSubstr("`abreast stop`"));
+    EXPECT_THAT(verdict, testing::Not(HasSubstr("in between")));
+  }
 }
 
 TEST(Joining, ARuntimeThatIsTwoReleasesOldNeedsADeployFirst) {

@@ -10,6 +10,7 @@
 #include "cli/command.h"
 #include "daemon/loop/stray_signals.h"
 #include "daemon/mount/mount_loop.h"
+#include "daemon/mount/read_denier.h"
 #include "io/log/process_log.h"
 
 namespace abreast::cli {
@@ -68,6 +69,9 @@ void mount(const Target& target) {
 
 void add_mount_command(CLI::App& app) {
   add_command(app, "mount", "Shows the service's volumes to this machine's other programs", mount);
+  app.add_subcommand(daemon::kReadDenierCommand, "What outlives a mount")
+      ->group("")
+      ->callback(daemon::deny_reads);
 }
 
 }  // namespace abreast::cli

@@ -19,8 +19,8 @@ struct Options {
 constexpr Duration kPairSettlesWithin = 10s;
 constexpr Duration kTryAgainAfter = 200ms;
 
-// A rehearsal finds that out too, but not with a runtime of 0.1.0. In a fleet the machine's file
-// need name no program.
+// On SIGHUP, nginx drops each client that it accepts. A rehearsal finds that out too, but not with
+// a runtime of 0.1.0. In a fleet the machine's file need name no program.
 void refuse_to_reload_nginx(const config::Config& config, const admin::SignalOrder& order) {
   const nlohmann::json release = ask(config, "status").at("release");
   if (!release.contains("program") && config.guest.command.empty()) return;

@@ -20,7 +20,7 @@ target_link_options(static_program PRIVATE -static)
 set_target_properties(library_checks PROPERTIES ENABLE_EXPORTS ON)
 
 set(modules cloned_plugin lazy_plugin lsl_plugin namesake_plugin sealing_plugin shifted_clock stack_plugin
-    wrapper_plugin)
+    untrapped_plugin wrapper_plugin)
 foreach(module ${modules})
   add_library(${module} MODULE ${module}.cc)
   target_compile_options(${module} PRIVATE -fno-sanitize=all)

@@ -7,6 +7,7 @@
 
 #include "base/test_support.h"
 #include "client.h"
+#include "support/known_bug.h"
 
 namespace abreast::launch {
 namespace {
@@ -122,6 +123,11 @@ TEST_F(UnseenInput, IsSuspectedOfCodeThatAsksForItsProcessorByLsl) {  // bug 346
 TEST_F(UnseenInput, AndOfAnyCodeWhereThePageOfTimesIsSealed) {
   if (syscall(kMseal, 0, 0, 0) != 0) GTEST_SKIP() << "This kernel seals nothing.";
   EXPECT_EQ(repeats_with("libsealing_plugin.so"), wire::Repeats::kAsFarAsSeen);
+}
+
+TEST_F(UnseenInput, AndOfCodeThatAsksByCpuidWhereThatCannotBeTrapped) {
+  const wire::Repeats repeats = repeats_with("libuntrapped_plugin.so");
+  support::known_bug(346, [&] { EXPECT_EQ(repeats, wire::Repeats::kAsFarAsSeen); });
 }
 
 TEST_F(WithPlugins, OneThatChoosesRoutinesForOthersMayUseAnyFeature) {

@@ -13,6 +13,7 @@
 #include <cstring>
 #include <string>
 #include <thread>
+#include <tuple>
 
 #include "checking.h"
 
@@ -165,6 +166,43 @@ void both_fins_end_a_connection() {
   ABREAST_CHECK(is_unconnected(caller) && read(caller, &letter, 1) == 1);
 }
 
+std::pair<int, int> both_ends() {
+  const int listener = bound(SOCK_STREAM);
+  const int caller = dial(SOCK_STREAM, Address(listener));
+  return {caller, accept(listener, nullptr, nullptr)};
+}
+
+void reset(int fd) {
+  const linger none{.l_onoff = 1};
+  ABREAST_CHECK(setsockopt(fd, SOL_SOCKET, SO_LINGER, &none, sizeof none) == 0 && close(fd) == 0);
+}
+
+int take_error(int fd) {
+  int error = 0;
+  socklen_t length = sizeof error;
+  ABREAST_CHECK(getsockopt(fd, SOL_SOCKET, SO_ERROR, &error, &length) == 0);
+  return error;
+}
+
+void a_reset_is_a_broken_pipe_only_after_a_fin() {
+  char letter = 0;
+  auto [caller, called] = both_ends();
+  reset(called);
+  ABREAST_CHECK(await(caller, 0) == (POLLERR | POLLHUP) && take_error(caller) == ECONNRESET);
+
+  std::tie(caller, called) = both_ends();
+  ABREAST_CHECK(shutdown(called, SHUT_WR) == 0);
+  reset(called);
+  ABREAST_CHECK(await(caller, 0) == (POLLERR | POLLHUP) && read(caller, &letter, 1) == 0);
+  ABREAST_CHECK(take_error(caller) == EPIPE);
+
+  std::tie(caller, called) = both_ends();
+  ABREAST_CHECK(shutdown(called, SHUT_RDWR) == 0 && await(caller, POLLRDHUP) == POLLRDHUP);
+  ABREAST_CHECK(write(caller, "x", 1) == 1 && await(caller, 0) == (POLLERR | POLLHUP));
+  ABREAST_CHECK(take_error(caller) == EPIPE && is_unconnected(caller));
+  ABREAST_CHECK(read(called, &letter, 1) <= 0 && is_unconnected(called));
+}
+
 void callers_of_a_closed_listener_are_reset() {
   const int listener = bound(SOCK_STREAM);
   const int caller = dial(SOCK_STREAM, Address(listener));
@@ -252,5 +290,6 @@ int main(int count, char** arguments) {
                      {"itself", a_server_dials_itself},
                      {"fins", both_fins_end_a_connection},
                      {"reset", callers_of_a_closed_listener_are_reset},
+                     {"errors", a_reset_is_a_broken_pipe_only_after_a_fin},
                      {"interfaces", interfaces_are_listed}});
 }

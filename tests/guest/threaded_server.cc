@@ -125,6 +125,8 @@ bool can_open(const std::string& path) {
 
 std::string answer(const std::string& command) {
   if (command.starts_with("open ")) return can_open(command.substr(5)) ? "open" : "missing";
+  if (command.starts_with("make "))
+    return close(creat(command.substr(5).c_str(), 0600)) == 0 ? "made" : "refused";
   if (command == "count") {
     std::lock_guard lock(mutex);
     uint64_t seen = total;

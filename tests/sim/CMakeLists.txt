@@ -45,6 +45,15 @@ set(hang_without_arbiter ${twin_is_kept} --set "writers=one hangs without the ar
 sim_test(racing_writers ${racing_writers} --runs 300)
 sim_test(hanging_writer ${hanging_writer} --runs 300)
 sim_test(hang_without_arbiter ${hang_without_arbiter} --runs 300)
+set(aims ${CMAKE_CURRENT_SOURCE_DIR}/aims)
+sim_test(missed_standby --script ${aims}/missed_standby.script --runs 200)
+set(lossy_card --script ${aims}/card_loses_some_ip.script)
+sim_test(lossy_backup_and_limited_pings ${lossy_card} --runs 100)
+sim_test(lossy_primary_and_limited_pings ${lossy_card} --set sickness.victim=primary --runs 100)
+set(without_pings ${lossy_card} --set gateways_echoes_per_second=0)
+set(late_arbiter --set "sickness.arbiter_is_late_by=250 ms")
+sim_test(lossy_backup_and_no_pings ${without_pings} ${late_arbiter} --runs 100)
+sim_test(lossy_primary_and_no_pings ${without_pings} --set sickness.victim=primary --runs 100)
 sim_test(replays_exactly --runs 250 --twice)
 # It fails too if these don't reach each step of the controller's ladder, and each of its reasons.
 sim_test(overload --overload --runs 600)
@@ -65,7 +74,6 @@ add_test(NAME sim_mark_hides_no_wrong_byte COMMAND ${when_idle} ${PROJECT_SOURCE
 set_tests_properties(sim_mark_hides_no_wrong_byte PROPERTIES
   PASS_REGULAR_EXPRESSION "P1: port [0-9]+ was sent .*1 FAILED TEST")
 
-set(aims ${CMAKE_CURRENT_SOURCE_DIR}/aims)
 # Neither a spare nor a disk then makes up for a wrong verdict.
 set(bare_pair --set machines=2 --set stores=false --set pause_when_alone=false)
 
@@ -141,6 +149,8 @@ sim_catches(stopped_guest_discarded "P6: . threw away"
   --runs 20000 --script ${aims}/stopped_guest.script)
 sim_catches(unread_heartbeat_believed "clock" --runs 9000)
 sim_catches(stale_record_restored "P5: . won epoch" --runs 9000)
+sim_catches(standby_keeps_earlier_record "restore: "
+  --runs 200 --script ${aims}/missed_standby.script)
 sim_catches(testimony_ignored "P5: . went on from an old record, though a machine"
   --runs 20000 --script ${aims}/snapshot.script)
 sim_catches(later_record_forgotten "P5: . went on from an old record, though a machine"
@@ -158,7 +168,7 @@ sim_catches(restarted_arbiter_believed "P5: . went on from an old record, though
 sim_catches(late_disk_not_awaited "P7: . serves from a disk that is too old"
   --runs 3000 --script ${aims}/old_disk_boots_first.script)
 sim_catches(sole_disk_unnoted "P7: ..s sole disk could lose unseen" --runs 500 --set stores=true)
-sim_catches(outrun_unnoted "P7: ..s sole disk could lose unseen"
+sim_catches(slow_arbiter_not_awaited "P7: ..s sole disk could lose unseen"
   --runs 300 --script ${aims}/takeover_with_slow_arbiter.script)
 sim_catches(rollback_skipped "P[1-4]" --runs 500 --set deploys=true)
 sim_catches(signal_confirmed_while_pairing "signal" --runs 10000 --set deploys=true --set machines=3
@@ -196,6 +206,13 @@ sim_catches(arp_proves_a_card "P6: a single fault lost" --runs 60000 --sick ${ba
 sim_catches(late_answer_excuses_pings "P6: a single fault lost"
   --runs 1000 --script ${CMAKE_CURRENT_SOURCE_DIR}/scripts/failed_card/late_answer.script)
 sim_catches(backups_ip_untested "P6: a single fault lost" --runs 60000 --sick ${bare_pair})
+sim_catches(hairpins_not_sent "P6: a single fault lost" --runs 200 ${lossy_card})
+sim_catches(lost_hairpins_overlooked "P6: a single fault lost"
+  --runs 200 ${lossy_card} --set sickness.victim=primary)
+sim_catches(hairpins_clear_only_with_pings "P6: a single fault lost"
+  --runs 200 ${without_pings} ${late_arbiter})
+sim_catches(lost_hairpins_blame_nobody "P6: a single fault lost"
+  --runs 200 ${without_pings} --set sickness.victim=primary)
 sim_catches(dying_primary_copied "(P3: session [0-9]+ was reset|P6: a single fault lost)"
   --runs 30000 --sick)
 sim_catches(failing_twin_protects "protected: the disk" --runs 30000 --sick)

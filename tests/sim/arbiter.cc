@@ -153,7 +153,9 @@ void Arbiter::watch_partners_machine(const Host& host) {
 ArbiterReply Arbiter::apply(const Host& host, const ArbiterRequest& request, const Told& known) {
   using Kind = ArbiterRequest::Kind;
   note_contact(host);
-  if (request.kind == Kind::kRecall || request.kind == Kind::kInspect) return recall(host, request);
+  if (request.kind == Kind::kRecall || request.kind == Kind::kInspect ||
+      request.kind == Kind::kPing)
+    return recall(host, request);
   Cluster& cluster = cluster_of(host);
   State state = cluster.states.back();
   bool done = true;
@@ -207,6 +209,8 @@ ArbiterReply Arbiter::recall(const Host& host, const ArbiterRequest& request) {
   if (is_last && lacks_member_ && is_member_called_for(host)) lacks_member_ = false;
   if ((is_last && lacks_member_) || (dissents && !dissent_->answers)) return reply;
   reply.member_id = std::to_string(request.member);
+  reply.is_complaint = request.kind == ArbiterRequest::Kind::kPing;
+  if (reply.is_complaint) return reply;
   if (request.kind == ArbiterRequest::Kind::kInspect) {
     replica::MemberLife& life = lives_.at(request.member);
     ++life.asked;
@@ -235,11 +239,6 @@ store::Position Arbiter::position_posted_by(const Host& host) const {
     if (notice && notice->machine == host.name()) furthest = std::max(furthest, notice->position);
   }
   return furthest;
-}
-
-bool Arbiter::is_outrun_by(const Host& host) const {
-  const auto notice = replica::decode_saved_notice(cluster_.states.back().saved.at(host.index()));
-  return notice && notice->is_outrun;
 }
 
 // `known` is what the writer had been told when it sent this.

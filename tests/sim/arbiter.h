@@ -39,8 +39,6 @@ class Arbiter {
   void split(const Host& host, Duration length);
   bool has_latest_record() const { return cluster_.states.back().text == latest_; }
   store::Position position_posted_by(const Host& host) const;
-  // Its last notice warns that answers may be leaving ahead of it.
-  bool is_outrun_by(const Host& host) const;
   bool may_have_forgotten() const { return restarts_ + splits_ > 0; }
   bool is_empty() const { return !cluster_.states.back().text; }
 

@@ -20,6 +20,8 @@ static const auto& names_of(Faults::Kind /*any*/) { return kKindNames; }
 constexpr Duration kWaitForStep = 700ms;
 constexpr Duration kMostSetAsideForAFault = 12s;
 constexpr Duration kStandbyIsWatchedFor = 5s;
+// On what the arbiter has lost. A write that got no answer is given up only after 2 s.
+constexpr Duration kReplicasAgreeWithin = 3s;
 constexpr uint64_t kLooksPerClockStep = 200;
 
 Faults::Faults(World& world)
@@ -353,7 +355,8 @@ void Faults::lose_history(Kind kind, Host& victim, Duration length) {
     });
   }
   const Duration over = kPairPartsWithin + down + length;
-  operator_comes_at_ = world_.now() + over;
+  operator_comes_at_ =
+      world_.now() + over + (world_.scenario.needs_no_revival ? kReplicasAgreeWithin : 0s);
   heal_after(over + 300ms, [] {});
 }
 
@@ -450,7 +453,7 @@ bool Faults::only_a_restart_ends_the_pause() const {
 // latest state, and runs `restore-record --revive` there.
 void Faults::play_operator() {
   // Without a confirmation, the command must be harmless wherever and whenever it is run.
-  if (!single_ && random_.percent(3)) {
+  if (!single_ && !world_.scenario.needs_no_revival && random_.percent(3)) {
     world_.hosts[random_.below(world_.hosts.size())]->restore_record(false);
   }
   if (world_.now() < operator_comes_at_) return;

@@ -35,7 +35,11 @@ void Host::seed_guest() {
 }
 
 void Host::resume_guest() {
-  if (process_->tracker && process_->tracker->is_frozen && !process_->before_trial) note_trial();
+  // A slow guest may first park at a cut from before the deploy's own.
+  const bool is_at_last_cut = process_->guest->memory().finished_batch == process_->last_batch;
+  if (process_->tracker && process_->tracker->is_frozen && !process_->before_trial &&
+      is_at_last_cut)
+    note_trial();
   process_->guest->resume();
   watch_guest();
 }

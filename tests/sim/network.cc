@@ -14,6 +14,7 @@ constexpr wire::MacAddress kGatewayMac = {2, 0, 0, 0, 2, 0};
 constexpr Duration kProbeDelay = 200us;
 constexpr Duration kLongestDetour = 30ms;
 constexpr uint32_t kWrapsWithinBytes = 600;
+constexpr int kEchoesInBurst = 5;
 constexpr size_t kSmallFrameBytes = 100;
 constexpr Duration kSlowCardTakesPerByte = 400ns;
 
@@ -68,11 +69,14 @@ bool Network::strains_card(const Host& host, const Buffer& probe) {
   return true;
 }
 
-// Its `filters` pass only ARP.
+// Its `filters` pass ARP, and as a rule no IP.
 bool Network::port_loses(const Host& host, Bytes frame, int filters) {
   const bool is_arp = wire::parse_frame(frame).value_or(wire::Frame{}).type == wire::kEtherTypeArp;
   const uint32_t percent = world_.loss_percent[host.index()];
-  return (filters > 0 && !is_arp) || (percent > 0 && world_.random.percent(percent));
+  const bool is_filtered =
+      filters > 0 && !is_arp &&
+      (world_.filtered_percent == 100 || world_.random.percent(world_.filtered_percent));
+  return is_filtered || (percent > 0 && world_.random.percent(percent));
 }
 
 void Network::queue(const Host& host, const Buffer& frame, const Scheduler::Action& then) {
@@ -132,6 +136,17 @@ bool is_ping(Bytes frame) {
              wire::kProtocolIcmp;
 }
 
+// A bucket of tokens, as in a router's policer.
+bool Network::gateway_may_echo() {
+  const std::optional<uint32_t> rate = world_.scenario.gateways_echoes_per_second;
+  if (!rate) return true;
+  if (*rate == 0) return false;
+  const Duration each = Duration(1s) / *rate;
+  if (echoes_earned_at_ > world_.now() + (kEchoesInBurst - 1) * each) return false;
+  echoes_earned_at_ = std::max(echoes_earned_at_, world_.now()) + each;
+  return true;
+}
+
 // Only the configured gateway and the first client answer. A replica looks at no checksum of the
 // answer's.
 void Network::pass_ping(const Buffer& frame) {
@@ -142,6 +157,9 @@ void Network::pass_ping(const Buffer& frame) {
                              });
   if (request.destination != kGatewayMac && !is_for_client) return to_hosts_soon(frame);
   Buffer reply(request.payload.begin(), request.payload.end());
+  if (is_ip_for(frame, kServiceAddress))  // a hairpin
+    return to_hosts_soon(make_frame(announced_mac_, kGatewayMac, reply));
+  if (!is_for_client && !gateway_may_echo()) return;
   wire::IpHeader header = wire::parse_ip_header(reply).value();
   std::swap(header.source, header.destination);
   wire::store_ip_header(reply.data(), header, false);

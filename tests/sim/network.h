@@ -26,6 +26,7 @@ class Network {
   void carry(const Buffer& frame, size_t way, const std::function<void(Buffer)>& deliver);
   bool strains_card(const Host& host, const Buffer& probe);
   bool port_loses(const Host& host, Bytes frame, int filters);
+  bool gateway_may_echo();
   void pass_ping(const Buffer& frame);
   void pass_probe(const Buffer& frame, const wire::Arp& probe);
   void to_hosts_soon(const Buffer& frame);
@@ -37,6 +38,7 @@ class Network {
   wire::MacAddress announced_mac_{};     // as the gateway has it
   std::optional<size_t> ack_mac_is_at_;  // the machine that an overlay's router last heard it from
   Time cut_at_{};
+  Time echoes_earned_at_{};  // all that the gateway has given
   std::array<Time, 2> last_arrivals_{};
 };
 

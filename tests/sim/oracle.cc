@@ -169,9 +169,11 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
   follows |= restores && record_.stands_by(record.primary);
   // A founder keeps its permit until it hears that it has won, which is before it releases
   // anything.
-  follows |= record_.epoch == 1 && record.epoch == 1 && !has_released_after(0) &&
-             primary() == nullptr && !record_.backup && record_.disks.empty() &&
-             record.primary.name == record_.primary.name;
+  const bool founds_again = record_.epoch == 1 && record.epoch == 1 && !has_released_after(0) &&
+                            primary() == nullptr && !record_.backup && record_.disks.empty() &&
+                            record.primary.name == record_.primary.name;
+  follows |= founds_again;
+  if (founds_again) greatest_lead_ = Duration::min();  // its new guest has a clock of its own
   // An operator may restore the record of an old primary that never heard of its switchover. Then
   // it never released for its successor, so no client has had a segment from that. If it was trying
   // to go alone, the record that it restores has the switchover's epoch. If it never heard of an
@@ -240,6 +242,8 @@ void Oracle::check_reason(const replica::Record& record) {
 // Everyone's connections are about to be reset, which they need not wait for.
 void Oracle::on_revival() {
   world_.require(world_.faults->may_overlap(), "P3: a single fault led to a revival");
+  world_.require(!world_.scenario.needs_no_revival,
+                 "restore: a state was revived, though both replicas could vouch for the record");
   world_.count("revivals of a state that could not be proved the latest");
   revived_in_epoch_ = record_.epoch;
   for (auto& [incarnation, stream] : streams_) stream.predates_revival = !stream.bytes.empty();
@@ -474,7 +478,6 @@ void Oracle::check_is_on_disks(wire::Incarnation incarnation, const Stream& stre
   for (const auto& host : world_.hosts) {
     if (record_.disk_of(host->name()) == nullptr || !host->disk().is_intact()) continue;
     if (record_.counts_only(host->name()) && !world_.arbiter->may_have_forgotten() &&
-        !world_.arbiter->is_outrun_by(*host) &&
         world_.now() > record_changed_at_ + kOutputOfTwoDisksHasLeftAfter) {
       const GuestMemory* posted = host->disk().posted_image();
       world_.require(

@@ -214,14 +214,10 @@ class Director {
     };
     if (std::ranges::count_if(world_.hosts, has_state) != 1) return false;
     const Host& host = **std::ranges::find_if(world_.hosts, has_state);
-    const auto says = [&](const char* words) {
-      return host.status().note.find(words) != std::string::npos;
-    };
     const bool must_wait =
-        oracle.record().counts_only(host.name())
-            ? world_.arbiter->is_outrun_by(host) && says("etcd was too slow")
-            : world_.arbiter->position_posted_by(host) < host.disk().synced_at() &&
-                  says("etcd was away as this one");
+        !oracle.record().counts_only(host.name()) &&
+        world_.arbiter->position_posted_by(host) < host.disk().synced_at() &&
+        host.status().note.find("etcd was away as this one") != std::string::npos;
     if (!must_wait) return false;
     world_.history->judge(oracle.last_ledger());
     world_.count("runs in which only a disk was left that the arbiter had not heard from");

@@ -109,6 +109,8 @@ void Scenario::pin_the_rest(Script& script) {
   script.pin("uneven_flood_percent", uneven_flood_percent);
   script.pin("unflooded_machine", unflooded_machine);
   script.pin("writers", writers);
+  script.pin("gateways_echoes_per_second", gateways_echoes_per_second);
+  script.pin("needs_no_revival", needs_no_revival);
   if (script.choose("crashing_requests", false)) {
     crash_takes = script.choose<Duration>("crash_takes", 30 * batch_time);
     kills_in_trials = script.choose("kills_in_trials", false);

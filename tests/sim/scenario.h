@@ -131,6 +131,11 @@ struct Scenario {
 
   std::optional<Ailment> ailment;  // then that is the one single fault
 
+  // Only if a script asks for them.
+  std::optional<uint32_t> gateways_echoes_per_second;  // it forwards packets all the same
+  // The script's faults leave no need for a revival, and the operator gives the replicas time.
+  bool needs_no_revival = false;
+
   // Only with single faults.
   bool awaits_spare = false;              // each comes once the spare is warm
   bool destroys_the_faulty = false;       // where the state must outlast that: see PairRule

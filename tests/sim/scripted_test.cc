@@ -235,11 +235,12 @@ TEST(Scripted, RandomLossesAreBlamedOnNoMachine) {
 }
 
 TEST(Scripted, NoCheckFailsWhereNoPromiseIsBroken) {
-  const std::string failures =
-      failure_of("stamp_from_before_deploy", "contract: the clock of .'s guest went back") +
-      failure_of("stale_park_in_deploy", "P1: port 2001 was sent an ACK that c does not have") +
-      failure_of("founded_twice", "clock: the guest's has lost [0-9]+ ms");
-  support::known_bug(483, [&] { EXPECT_EQ(failures, ""); });
+  expect_to_pass("stale_park_in_deploy");
+  expect_to_pass("founded_twice");
+}
+
+TEST(Scripted, NoCutAfterADeployHasAStampFromBeforeIt) {
+  expect_to_pass("stamp_from_before_deploy");
 }
 
 TEST(Scripted, ASoleDiskThatWasPutBackDoesNotServeThoughAWriteToEtcdWasDelayed) {
@@ -352,6 +353,10 @@ TEST(Scripted, NorIfThatBackupPausesOnItsDetour) {
 }
 
 TEST(Scripted, ARepeatedResetAcknowledgesOnlyWhatTheStateHas) { expect_to_pass("stored_reset"); }
+
+TEST(Scripted, APowerCutInAnOutageOfTheArbiterNeedsNoOperator) {
+  expect_to_pass("blackout_without_arbiter");
+}
 
 TEST(Scripted, ARecoveryWhoseClaimIsForgottenKeepsItsGuest) { expect_to_pass("claim_forgotten"); }
 

@@ -57,6 +57,7 @@ void Sickness::begin() {
                 (is_primary || world_.scenario.settings.replicas_are_neighbours) &&
                 random.percent(40);
   passes_arp_ = choose("passes_arp", passes_arp_);
+  if (passes_arp_) world_.filtered_percent = choose("ip_lost_percent", world_.filtered_percent);
   if (passes_arp_ && victim_ == world_.oracle->backup()) hold_up_arbiter(*world_.oracle->primary());
   phase_ = Phase::kSick;
   const bool is_mute = world_.scenario.ailment == Ailment::kMute;
@@ -138,7 +139,7 @@ void Sickness::afflict(int change) {
 void Sickness::hold_up_arbiter(const Host& host) {
   int& cuts = world_.arbiter_cuts.at(host.index());
   ++cuts;
-  world_.scheduler.after(kArbiterIsHeldUpFor, [&cuts] { --cuts; });
+  world_.scheduler.after(choose("arbiter_is_late_by", kArbiterIsHeldUpFor), [&cuts] { --cuts; });
 }
 
 void Sickness::stutter(Duration stopped, Duration running) {

@@ -82,6 +82,7 @@ struct World {
   std::array<int, kMaxMachines> muted{};              // only its ARP reaches the clients
   std::array<int, kMaxMachines> deafened{};           // only ARP reaches it
   std::array<uint32_t, kMaxMachines> loss_percent{};  // on the link too
+  uint32_t filtered_percent = 100;                    // of the IP of one that is muted or deafened
   std::array<int, kMaxMachines> cuts_from_clients{};
   std::array<std::array<int, 3>, kMaxMachines> blocked_lanes{};  // from, lane
   std::array<int, kMaxMachines> slow_guests{};

@@ -9,7 +9,7 @@ replica::ArbiterReply ScriptedArbiter::answer(const replica::ArbiterRequest& req
   replica::ArbiterReply reply{.id = request.id, .is_complaint = true};
   if (request.kind == replica::ArbiterRequest::Kind::kInspect) {
     reply = {.id = request.id, .life = lives.at(member)};
-  } else if (!only_complains) {
+  } else if (!only_complains && request.kind != replica::ArbiterRequest::Kind::kPing) {
     reply = apply(request);
   }
   reply.member_id = std::to_string(member);

@@ -483,6 +483,24 @@ nameless.write(b'x' * (2 << 20)); os.remove('nameless')
         self.cut_power(lab)
         self.assertEqual(ask(client, survey), before)
 
+    def test_one_that_the_new_build_leaves_alone_does_not_count_as_its_memory(self):  # bug 1090
+        volume = f'guest.volumes=["{self.root}"]'
+        lab = self.start_lab(guest=obliging.COMMAND, set=[volume, "guest.memory_mib=128"])
+        for number in range(3):
+            client = self.connect(lab, 30)
+            self.assertEqual(ask(client, "len(bytes(70 << 20))"), 70 << 20)
+            segment = (
+                f"import mmap; os.ftruncate(fd := os.open('{self.root}/{number}', os.O_CREAT | os.O_RDWR), 40 << 20);"
+                "mapping = mmap.mmap(fd, 0); [mapping.write(b'.end' * 1024) for _ in range(10 << 10)]"
+            )
+            self.assertIsNone(ask(client, f"exec({segment!r}, globals())"))
+            room = ask(client, free := f"os.statvfs('{self.root}').f_bavail")
+            lab.wait_protected(30)
+            self.deploy(lab, [], "--yes")
+            self.assertEqual(ask(self.connect(lab, 30), free), room, "The deploy copied it.")  # bug 1171
+        ends = f"[os.pread(os.open('{self.root}/' + name, 0), 9, (40 << 20) - 3) for name in '012']"
+        self.assertEqual(ask(self.connect(lab, 30), ends), [b"end"] * 3)
+
 
 class ChangedMachines(DeployTest):
     """The service's state names what it runs, whatever has become of the machines' files."""
@@ -536,6 +554,14 @@ class LargeDeploys(DeployTest):
         client.sendall(b"os.pread(ledger, 9, 0)")
         with self.known_bug(641):
             self.assertTrue(select.select([client], [], [], 2)[0])
+
+    def test_by_default_a_build_that_hangs_gets_less_time_if_the_backlog_will_be_slow(self):  # bug 335
+        # A tenth of the main load, at a tenth of its pace.
+        lab = self.start_lab(inject="stack", storage=None, set=["service.max_frames_per_s=10000"])
+        lab.kill("backup")  # whose loss on crowded cores would end a deploy for another reason
+        with self.load_through_an_outage(lab, connections=4000, rate=6000, hw_share=0, trickle=0):
+            for options, why in ([], "give `--timeout`"), (["--timeout", "1"], "within 1000 ms."):
+                self.assert_rolled_back(lab.deploy(["/bin/sleep", "100"], *options), why)
 
     def test_a_volumes_size_does_not_add_to_the_stall(self):
         (self.root / "history").write_bytes(os.urandom(1 << 20) * 100)

@@ -141,6 +141,12 @@ class FailingDisks(FaultTest):
         lab.kill("primary")
         self.assertEqual(count(client), "4")
 
+    def test_nor_one_that_has_lost_it_since_the_server_last_asked(self):
+        lab, _ = self.start("goes on listening")
+        self.spoil(lab, "backup")
+        with self.known_bug(154):
+            lab.wait_for("the loss to be noticed", lambda now: not now["protected"], 2)
+
     def test_a_file_that_both_machines_lose_costs_nothing(self):
         lab, client = self.start("carries on")
         before = lab.status()

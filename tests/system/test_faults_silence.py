@@ -1,10 +1,14 @@
 """Without a lease a replica says nothing, and without the state it never serves."""
 
+import errno
 import re
+import select
+import socket
 import time
 from datetime import datetime
 
 from lab import redis_server, switch
+from lab.layout import SERVICE_ADDRESS, SERVICE_PORT
 from support.capture import Capture
 from support.faults import LEASE_RUNS_OUT_S, FaultTest
 
@@ -49,6 +53,20 @@ class Pausing(FaultTest):
                 lab.fault("heal")
                 lab.wait_new_epoch(before)
                 lab.restart()
+
+    def test_a_dial_outlasts_a_pause_however_often_its_client_is_made_to_ask(self):
+        lab = self.start_lab()
+        lab.fault("cut all")
+        time.sleep(LEASE_RUNS_OUT_S)
+        self.make_clients_ask(lab)
+        with lab.inside("clients"):
+            dial = self.enterContext(socket.socket())
+        dial.setblocking(False)
+        self.assertEqual(dial.connect_ex((SERVICE_ADDRESS, SERVICE_PORT)), errno.EINPROGRESS)
+        self.make_clients_ask(lab)
+        lab.fault("heal")
+        self.assertEqual(select.select([], [dial], [], 20)[1], [dial])
+        self.assertEqual(dial.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR), 0)
 
     def test_the_setting_that_pauses_when_alone(self):
         lab = self.start_lab(set="service.when_alone=pause")

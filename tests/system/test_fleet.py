@@ -364,8 +364,7 @@ class Pool(FleetTest):
         serving = lab.status()["serving"]
         lab.fault("resume")
         lab.wait_protected(30)
-        with self.known_bug(1050):
-            self.assertTrue(serving)
+        self.assertTrue(serving)
 
     def test_a_dropped_backup_keeps_its_image_until_its_place_is_filled(self):
         lab = self.start_lab(pairs=1, spares=1, settings=["fleet.grace_ms=3000", COLD])

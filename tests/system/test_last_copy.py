@@ -64,14 +64,15 @@ class Shortages(LastCopyTest):
 
     cores = 8  # With fewer, a join finds the stacks for its threads within the lowest limit.
 
-    def raise_until_joined(self, lab, kind, limits):
+    def raise_until_joined(self, lab, kind, limits, may_fit=False):
         pid = lab.state().nodes["a"].process[0]
         most = resource.prlimit(pid, kind)[1]
         resource.prlimit(pid, kind, (limits[0], most))
         lab.fault("restart")
-        # With storage, what the thread that saves gives back may be enough for a join.
-        has_fitted = lambda now: now["protected"] and now["storage"]["disks_that_count"]
-        lab.wait_for("the reason", lambda now: re.search("could not join|can join", lab.log("a")) or has_fitted(now))
+        lab.wait_for(
+            "the reason",
+            lambda now: re.search("could not join|can join", lab.log("a")) or (may_fit and now["protected"]),
+        )
         for limit in limits:
             resource.prlimit(pid, kind, (limit, most))
             time.sleep(0.4)  # for a few tries
@@ -82,10 +83,14 @@ class Shortages(LastCopyTest):
         lab.kill("primary")
         self.assert_state_lives()
 
-    def start_never_joined(self, **options):
+    def start_never_joined(self, may_fit=False, **options):
         """A first join needs the most: it also sets up the tracking of writes."""
-        lab = self.start_lab(unstarted=True, **options)
+        # Saving has threads of its own. No stack of a helper's, or of one that has ended, may be left for a join.
+        leaves_no_stack = self.storage != "none" and not may_fit
+        lab = self.start_lab(unstarted=True, **({"set": ["machine.spin_us=0"]} if leaves_no_stack else options))
         with State.edit(lab.layout) as state:
+            if leaves_no_stack:
+                state.nodes["a"].environment["GLIBC_TUNABLES"] = "glibc.pthread.stack_cache_size=0"
             power.restart(state, ["a"])
         lab.wait_for("the service", lambda now: now["serving"])
         self.client = self.connect(lab, timeout_s=10)
@@ -112,8 +117,8 @@ class Shortages(LastCopyTest):
         self.raise_until_joined(lab, resource.RLIMIT_DATA, limits)
 
     def test_with_storage_a_joiner_does_not_cost_it_the_thread_that_saves(self):  # bug 1020
-        lab, process = self.start_never_joined(storage=None, set=["machine.spin_us=20"])  # so it has helpers
-        self.raise_until_joined(lab, resource.RLIMIT_DATA, [self.bytes_of(process, "VmData")] * 3)
+        lab, process = self.start_never_joined(may_fit=True, storage=None, set=["machine.spin_us=20"])  # so it has helpers
+        self.raise_until_joined(lab, resource.RLIMIT_DATA, [self.bytes_of(process, "VmData")] * 3, may_fit=True)
 
 
 class LockedMemory(LastCopyTest):

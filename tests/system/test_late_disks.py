@@ -9,7 +9,7 @@ from lab import power
 from lab.layout import MEMBERS
 from lab.single_faults import wait_steady
 from lab.state import State
-from support import ServiceAtFault
+from support import ServiceAtFault, obliging
 from support.disks import break_disk, hung_disk
 from support.far_arbiter import FarArbiter
 from support.obliging import ask
@@ -161,6 +161,19 @@ class LateDisks(PowerCutTest):
         status = lab.wait_for("a verdict", lambda now: now["serving"] or "has lost checkpoints" in lab.log("a"), 20)
         self.assertFalse(status["serving"])
 
+    def test_but_a_whole_one_does_though_etcd_was_slow_and_the_other_had_only_just_gone(self):  # bug 998
+        lab, count = self.start_counter()
+        wait_steady(lab)
+        FarArbiter(lab, "a", round_trip_s=0.2)
+        time.sleep(1.5)
+        lab.fault("kill b")
+        self.assertEqual(count(), 1)
+        self.assert_succeeds(lab.run_on("a", ["nft", "delete table ip far"]))  # its relay will lose power too
+        for words in ("kill all", "restart"):
+            lab.fault(words)
+        lab.wait_for("the service", lambda now: now["serving"], SERVES_WITHIN_S)
+        self.assertEqual(count(), 2)
+
     def leave_the_backup_behind(self, fault):
         """The primary answers alone and dies, and etcd goes back to where the backup left it."""
         lab, count = self.start_counter()
@@ -257,6 +270,94 @@ class LateDisks(PowerCutTest):
         lab, machine = self.go_on_with_only_the_spare_knowing("wipe")
         lab.wait_for("two machines", lambda now: len([*filter(None, now["machines"].values())]) == 2)
         self.assertIn("the pair's spare is silent", lab.abreast(machine, "restore-record").stderr)
+
+    def go_on_beside_a_hung_disk(self, lab, count, forget, takes_snapshot=True):
+        """The backup's disk hangs as the primary dies. The spare then stays off."""
+        self.assertEqual(count(), 1)
+        wait_steady(lab)
+        before = lab.status()
+        with hung_disk(lab, before["backup"]):
+            if takes_snapshot:
+                lab.fault("snapshot arbiter")
+            lab.fault("kill primary")
+            self.assertEqual(count(), 2)
+            lab.fault("kill all")
+        lab.fault(f"{forget} arbiter")
+        self.boot(lab, *MEMBERS, before["primary"], before["backup"])
+        lab.wait_for("two machines", lambda now: len([*filter(None, now["machines"].values())]) == 2, 20)
+        return before["primary"]
+
+    def assert_awaits_the_spare(self, lab):
+        why = "may have had a later state"
+        status = lab.wait_for("a verdict", lambda now: now["serving"] or why in lab.log("a") + lab.log("b"), 20)
+        self.assertFalse(status["serving"])
+
+    def test_and_for_a_spare_that_etcds_snapshot_knows_nothing_of(self):  # bug 1100
+        lab = self.start_lab(guest=obliging.COMMAND, spares=1, unstarted=True)
+        self.boot(lab, *MEMBERS, "a", "b")
+        wait_steady(lab, 30)
+        lab.fault("snapshot arbiter")
+        self.boot(lab, "c")
+        lab.wait_warm(30)
+        time.sleep(1.5)
+        self.go_on_beside_a_hung_disk(lab, self.connect_counter(lab), "rollback", takes_snapshot=False)
+        self.assert_awaits_the_spare(lab)
+
+    def test_nor_does_an_earlier_spare_vouch_for_its_successor(self):
+        lab = self.start_lab(guest=obliging.COMMAND, spares=2, unstarted=True)
+        self.boot(lab, *MEMBERS, "a", "b")
+        wait_steady(lab, 30)
+        self.boot(lab, "d")
+        lab.wait_warm(30)
+        time.sleep(1)  # for it to keep the record
+        for words in ("kill d", "snapshot arbiter"):
+            lab.fault(words)
+        lab.wait_for("its feed to end", lambda now: now["spare"] != "warm", 30)
+        self.boot(lab, "c")
+        lab.wait_warm(30)
+        time.sleep(1.5)
+        self.go_on_beside_a_hung_disk(lab, self.connect_counter(lab), "rollback", takes_snapshot=False)
+        self.boot(lab, "d")
+        with self.known_bug(1170):
+            self.assert_stays_down(lab)
+
+    def test_nor_does_a_spare_vouch_whose_disk_was_wiped(self):  # bug 1102
+        lab, count = self.start_counter(spares=1)
+        lab.wait_warm(30)
+        lab.fault("snapshot arbiter")
+        time.sleep(1.5)
+        self.go_on_beside_a_hung_disk(lab, count, "rollback", takes_snapshot=False)
+        [spare] = (name for name, status in lab.status()["machines"].items() if not status)
+        for words in (f"wipe {spare}", "restart"):
+            lab.fault(words)
+        lab.wait_for("the spare", lambda now: now["serving"] or "The service is down" in lab.log(spare), 20)
+        for words in (f"kill {spare}", "restart"):  # nor once it has kept etcd's record
+            lab.fault(words)
+        self.assert_stays_down(lab)
+
+    def test_but_one_that_has_its_disk_does_after_an_outage_of_etcd(self):
+        lab, count = self.start_counter(spares=1)
+        lab.wait_warm(30)
+        wait_steady(lab)
+        time.sleep(1.5)  # for the spare to keep the record
+        lab.fault("cut arbiter")
+        time.sleep(1.5)
+        self.assertEqual(count(), 1)
+        self.cut_power(lab, lambda: lab.fault("heal"), protected=False)
+        self.assertEqual(count(), 2)
+
+    def test_the_spare_is_awaited_however_late_etcds_snapshot_was_taken(self):
+        lab, count = self.start_counter(spares=1)
+        lab.wait_warm(30)
+        self.go_on_beside_a_hung_disk(lab, count, "rollback")
+        with self.known_bug(960):
+            self.assert_stays_down(lab)
+
+    def test_and_by_a_restoration_though_it_was_cold(self):
+        lab, count = self.start_counter(spares=1, set="machine.warm_spare=false")
+        machine = self.go_on_beside_a_hung_disk(lab, count, "wipe")
+        with self.known_bug(960):
+            self.assertNotEqual(lab.abreast(machine, "restore-record").returncode, 0)
 
     def lose_a_replica_with_etcd(self, role, beforehand=lambda lab: None):
         """The other waits for that machine, and then nothing is lost. Gives the lab, and the other."""

@@ -131,6 +131,18 @@ time.sleep(0.01)
     def test_but_gets_no_file_that_another_user_has_just_made(self):
         _, found = self.open_beside_removals("root", "daemon")
         self.assertLessEqual(found, {1, "EACCES", "ESTALE"})
+        # Two that begin within a round trip both find no file, and then one creation meets the other's.
+        openers = self.program("a", GUEST_USER), self.program("b", "daemon")
+        users = [opener("os.getuid()") for opener in openers]
+        for opener in openers:
+            run(opener, "def owner(name, mode): os.umask(0); return os.fstat(os.open(name, 0o101, mode)).st_uid")
+        for name, mode in [(f"own{count}", 0o644) for count in range(10)] + [("shared", 0o666)]:
+            for opener in openers:
+                opener.begin(f"owner('{name}', {mode})")
+            found = [opener.result() for opener in openers]
+            maker = openers[0](f"os.stat('{name}').st_uid")
+            self.assertIn(maker, users)
+            self.assertEqual(found, [maker if user == maker or mode == 0o666 else "EACCES" for user in users])
 
     def test_permissions_hold(self):
         self.put_on_disk("cards", "4111", 0o600)

@@ -1,5 +1,8 @@
 """Each way to read and write a file gives on a mount what it gives on a local disk, with writers on two machines."""
 
+import contextlib
+import errno
+import glob
 import os
 import re
 import signal
@@ -7,6 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from lab import processes
 from lab.layout import ROOT
 from support.volumes import GUEST_USER, Program, VolumeTest, run
 
@@ -42,9 +46,10 @@ SUBMITTING = """
 import ctypes, struct
 call, context = ctypes.CDLL(None).syscall, ctypes.c_long()
 call(206, 1, ctypes.byref(context))
-def submit(file, pieces, flags=0):
+def submit(file, pieces, flags=0, address=None):
     pieces, event = [ctypes.create_string_buffer(bytes(each), len(each)) for each in pieces], (ctypes.c_long * 4)()
-    vectors = ctypes.create_string_buffer(b"".join(struct.pack("QQ", ctypes.addressof(it), len(it)) for it in pieces))
+    places = [struct.pack("QQ", address or ctypes.addressof(it), len(it)) for it in pieces]
+    vectors = ctypes.create_string_buffer(b"".join(places))
     order = struct.pack("12xIH2xIQQ24x", flags, 8, file, ctypes.addressof(vectors), len(pieces))
     call(209, context, 1, ctypes.byref(ctypes.c_char_p(order)))
     call(208, context, 1, 1, event, None)
@@ -68,6 +73,45 @@ assert call(426, ring, 2, 0, 0, 0, 0) == 2
 while struct.unpack_from("I", queues, done_at)[0] < 2:
     os.pwritev(log, [b"XX"], -1, os.RWF_APPEND)
 """
+# Has io_uring append b"XX" while its thread waits in a write to a full pipe.
+INTERRUPTING = """
+setup = ctypes.create_string_buffer(120)
+waiting = call(425, 2, setup)
+queues, orders = mmap.mmap(waiting, 4096), mmap.mmap(waiting, 128, offset=0x10000000)
+pause, data = (ctypes.c_long * 2)(0, 200_000_000), ctypes.create_string_buffer(b"XX")
+struct.pack_into("BB2xiqQI", orders, 0, 11, 8, -1, 0, ctypes.addressof(pause), 1)
+struct.pack_into("B3xiqQII", orders, 64, 23, file, 0, ctypes.addressof(data), 2, os.RWF_APPEND)
+struct.pack_into("2I", queues, struct.unpack_from("I", setup, 64)[0], 0, 1)
+struct.pack_into("I", queues, struct.unpack_from("I", setup, 44)[0], 2)
+source, sink = os.pipe()
+os.write(sink, bytes(1 << 16))
+threading.Timer(0.6, os.read, (source, 1 << 16)).start()
+assert call(426, waiting, 2, 0, 0, 0, 0) == 2
+os.write(sink, b"YY")
+call(426, waiting, 0, 2, 1, 0, 0)
+result = struct.unpack_from("i", queues, struct.unpack_from("I", setup, 100)[0] + 24)[0]
+"""
+# A writev by io_uring, and a truncation.
+RINGING = """
+import ctypes, struct
+call = ctypes.CDLL(None).syscall
+def by_ring(opcode, file, offset, address=0, length=0, flags=0):
+    setup = ctypes.create_string_buffer(120)
+    ring = call(425, 1, setup)
+    with mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 64, offset=0x10000000) as orders:
+        struct.pack_into("B3xiqQII", orders, 0, opcode, file, offset, address, length, flags)
+        struct.pack_into("I", queues, struct.unpack_from("I", setup, 44)[0], 1)
+        assert call(426, ring, 1, 1, 1, 0, 0) == 1
+        result = struct.unpack_from("i", queues, struct.unpack_from("I", setup, 100)[0] + 8)[0]
+    os.close(ring)
+    return result
+def ring(file, pieces, flags=0, offset=0):
+    pieces = [ctypes.create_string_buffer(bytes(each), len(each)) for each in pieces]
+    vectors = ctypes.create_string_buffer(b"".join(struct.pack("QQ", ctypes.addressof(it), len(it)) for it in pieces))
+    return by_ring(2, file, offset, ctypes.addressof(vectors), len(pieces), flags)
+def truncate(file, size):
+    return by_ring(55, file, size)
+"""
 READS = ["os.pread(file, 4096, 0)", "scattered()", "mapped()"]
 CACHED_READS = [
     "through_pipe(lambda sink: os.sendfile(sink, file, 0, 4096))",
@@ -83,6 +127,12 @@ WRITES = [
 ]
 
 
+def link_of(path):
+    with contextlib.suppress(OSError):
+        return os.readlink(path)
+    return ""
+
+
 class AsOnADisk(VolumeTest):
     storage = None
 
@@ -94,7 +144,7 @@ class AsOnADisk(VolumeTest):
         run(local, f"os.chdir('{self.make_folder()}'); open('cards', 'w').write('{text}')")
         programs = self.program("a"), self.program("b"), local
         for program in programs:
-            run(program, f"{WAYS}\nopen_at('cards', {flags})")
+            run(program, f"{WAYS}{SUBMITTING}{RINGING}\nopen_at('cards', {flags})")
         return programs
 
     def test_every_read_sees_every_kind_of_write(self):  # bug 671
@@ -165,7 +215,7 @@ class AsOnADisk(VolumeTest):
         lines = [[letter * 8] * (pieces - 1) + [b"\n"] for letter in (b"a", b"b")]
         for machine, line in zip(machines, lines):
             # No piece lies across two pages.
-            run(machine, f"{SUBMITTING}\npage = memoryview(mmap.mmap(-1, 9)); page[:] = {line[0] + line[-1]}")
+            run(machine, f"page = memoryview(mmap.mmap(-1, 9)); page[:] = {line[0] + line[-1]}")
         for machine in machines:
             machine.begin(f"{{{write}(file, [page[:8]] * {pieces - 1} + [page[8:]]) for _ in range(50)}}")
         self.assertEqual([machine.result() for machine in machines], [{8 * pieces - 7}] * 2)
@@ -179,8 +229,11 @@ class AsOnADisk(VolumeTest):
     def test_an_append_of_as_many_pieces_as_linux_allows_is_whole(self):  # bug 672
         self.assertEqual(self.count_torn_lines(1024), 0)
 
-    def test_so_is_an_asynchronous_one(self):
-        torn = self.count_torn_lines(300, "submit")
+    def test_so_is_one_by_aio(self):  # bug 672
+        self.assertEqual(self.count_torn_lines(300, "submit"), 0)
+
+    def test_so_is_one_by_io_uring(self):
+        torn = self.count_torn_lines(300, "ring")
         with self.known_bug(672):
             self.assertEqual(torn, 0)
 
@@ -207,17 +260,71 @@ class AsOnADisk(VolumeTest):
                 self.assertEqual(machines[count % 2](write), local(write))
             self.assertEqual(machines[0](READS[0]), local(READS[0]))
 
-    def test_so_does_that_of_an_asynchronous_call(self):
+    def test_so_does_that_of_a_call_by_aio(self):  # bug 980
         *machines, local = self.start_programs()
-        for program in *machines, local:
-            run(program, SUBMITTING)
         for count, machine in enumerate(machines):
             for program in machine, local:
                 self.assertEqual(program(f"submit(file, [b'{count};'], os.RWF_APPEND)"), 2)
-        found = machines[0](READS[0])
-        self.assertEqual(local(READS[0]), b"00;1;")
-        with self.known_bug(980):
-            self.assertEqual(found, b"00;1;")
+        self.assertEqual([each(READS[0]) for each in (machines[0], local)], [b"00;1;"] * 2)
+
+    def test_an_append_by_io_uring_is_refused_at_an_end_that_has_moved_and_then_works(self):  # bug 980
+        *machines, _ = self.start_programs()
+        self.assertEqual(machines[1]("ring(file, [b';'], os.RWF_APPEND)"), 1)
+        for count in range(4):
+            append = f"ring(file, [b'{count};'], os.RWF_APPEND)"
+            self.assertEqual([machines[count % 2](append) for _ in range(3)], [-errno.EAGAIN, 2, 2])
+        self.assertEqual(machines[0](READS[0]), b"0;0;0;1;1;2;2;3;3;")
+        self.assertIsNone(machines[1]("os.ftruncate(file, 1)"))
+        self.assertEqual([machines[0]("ring(file, [b'4'], os.RWF_APPEND)") for _ in range(2)], [-errno.EAGAIN, 1])
+        self.assertEqual(machines[1](READS[0]), b"04")
+
+    def test_no_append_by_io_uring_is_lost_while_its_machine_keeps_learning_the_size(self):  # bug 980
+        *machines, _ = self.start_programs("")
+        for letter, machine in zip("ab", machines):
+            run(machine, "threading.Thread(target=lambda: any(not os.fstat(file) for _ in range(9999))).start()")
+            machine.begin(f"sum(ring(file, [b'{letter}'], os.RWF_APPEND) == 1 for _ in range(100))")
+        confirmed = [machine.result() for machine in machines]
+        self.assertGreater(sum(confirmed), 0)
+        self.assertEqual(sorted(machines[0](READS[0])), list(b"a" * confirmed[0] + b"b" * confirmed[1]))
+
+    def test_nor_is_one_taken_for_the_call_that_it_interrupts(self):  # bug 980
+        writer, other, _ = self.start_programs(flags="os.O_DIRECT")
+        self.assertEqual(other("os.pwrite(file, b'12', 1)"), 2)
+        run(writer, INTERRUPTING)
+        # From the submitter's own thread, io_uring tries again by itself.
+        self.assertIn([other(READS[0]), writer("result")], ([b"012XX", 2], [b"012", -errno.EAGAIN]))
+        self.assertIsNone(writer("os.ftruncate(file, 3)"))
+        for at, write in (3, "os.pwrite(file, b'x', 3)"), (4, "os.pwritev(file, [b'', b'x'], 4)"):
+            self.assertEqual(other(f"os.pwrite(file, b'{at}', {at + 1})"), 1)
+            self.assertEqual(writer(write), 1)
+        self.assertEqual(other(READS[0]), b"012xx4")
+
+    def test_io_uring_is_refused_nothing_where_no_end_is_in_doubt(self):  # bug 980
+        writer, other, local = self.start_programs()
+        steps = [f"ring(file, [b'{at}' * 5], 0, {at})" for at in (1, 6, 6, 1, 20, 11, 0)]
+        for step in "0", "os.ftruncate(file, 6)", "os.posix_fallocate(file, 0, 99)", "open_at('cards', os.O_TRUNC)":
+            for call in step, *steps, READS[0]:
+                self.assertEqual(writer(call), local(call))
+        # It has room for fewer sizes than this.
+        for size in range(100, 400):
+            self.assertIsNone(other(f"os.ftruncate(file, {size})"))
+            self.assertEqual(writer("os.fstat(file).st_size"), size)
+        self.assertEqual([writer(step) for step in steps[:4]], [5] * 4)
+
+    def test_an_asynchronous_write_that_fails_cuts_off_no_other_machines_bytes(self):  # bug 1120
+        writer, other, _ = self.start_programs(flags="os.O_DIRECT")
+        for count, write in enumerate(["submit(file, [bytes(9)], os.RWF_APPEND, 8)", "by_ring(23, file, 99, 8, 9)"]):
+            self.assertEqual(other(f"os.pwrite(file, b'{count + 1}', {count + 1})"), 1)
+            self.assertEqual(writer(write), -errno.EFAULT)
+        self.assertEqual(other(READS[0]), b"012")
+
+    def test_but_a_truncation_to_the_last_known_size_is_made(self):  # bug 1120
+        writer, other, _ = self.start_programs()
+        self.assertEqual(other("os.pwrite(file, b'1', 1)"), 1)
+        self.assertIsNone(writer("os.ftruncate(file, 1)"))
+        self.assertEqual([other(READS[0]), other("os.pwrite(file, b'1', 1)")], [b"0", 1])
+        self.lab.wait_for("io_uring's truncation", lambda _: writer("truncate(file, 1)") == 0)
+        self.assertEqual(other(READS[0]), b"0")
 
     def test_a_lock_that_counts_from_the_end_counts_from_the_true_one(self):  # bug 671
         writer, locker, _ = self.start_programs("0123456789")
@@ -290,11 +397,26 @@ class AsOnADisk(VolumeTest):
         with self.known_bug(993):
             self.assertEqual(found, [])
 
-    def test_sendfile_fails_once_the_mount_has_ended(self):
+    def test_sendfile_fails_once_the_mount_has_ended(self):  # bug 990
         _, reader, _ = self.start_programs()
         self.assertEqual(reader(CACHED_READS[0]), b"0")
         os.kill(self.mount_process("b"), signal.SIGKILL)
         self.lab.wait_for("the mount to end", lambda _: reader("os.fstat(file).st_size") == "ENOTCONN")
-        found = reader(CACHED_READS[0])
-        with self.known_bug(990):
-            self.assertEqual(found, "ENOTCONN")
+        for offset in 0, 1:
+            self.assertEqual(reader(f"os.sendfile(os.pipe()[1], file, {offset}, 1)"), "EPERM")
+
+    def test_so_do_those_that_it_was_asked_about_and_its_last_process_ends_with_the_last_file(self):  # bug 990
+        _, reader, _ = self.start_programs()
+        mount = self.mount_process("b")
+        _, denier = processes.family(processes.identify(mount))
+        run(reader, "from concurrent.futures import ThreadPoolExecutor; sink = os.pipe()[1]")
+        self.lab.fault("cut all")
+        reader.begin("set(ThreadPoolExecutor(20).map(answer, ['os.sendfile(sink, file, 0, 1)'] * 20))")
+        held = f"/proc/{mount}/task/*/fd/*"
+        self.lab.wait_for("the hook", lambda _: any(link_of(each).endswith("/cards") for each in glob.glob(held)))
+        os.kill(mount, signal.SIGKILL)
+        self.assertLessEqual(reader.result(), {"EPERM", "EIO", "ENOTCONN", "ECONNABORTED"})
+        self.lab.run_on("b", ["umount", "--lazy", "--no-canonicalize", str(self.volume)]).check_returncode()
+        self.assertEqual(reader("os.sendfile(sink, file, 0, 1)"), "EPERM")
+        reader.process.kill()
+        self.lab.wait_for("it to end", lambda _: not processes.is_alive(denier))

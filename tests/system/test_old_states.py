@@ -10,6 +10,7 @@ from lab import arbiter, power, processes
 from lab.layout import ARBITER, LINK, MEMBERS, address
 from lab.single_faults import wait_steady
 from lab.state import State
+from support.far_arbiter import FarArbiter
 from support.faults import FaultTest
 
 COUNTER = """
@@ -404,3 +405,30 @@ class Commands(CounterTest):
         self.assertEqual(count(client), 2)
         lab.fault(f"stop {stale}")
         processes.wait_until_gone([lab.state().nodes[stale].process], 10)
+
+
+class UnansweredEnrolment(CounterTest):
+    storage = None
+
+    def test_a_primary_restores_the_record_beside_a_joiner_that_alone_has_read_its_enrolment(self):
+        lab, client = self.start_counter()
+        self.assertEqual(count(client), 1)
+        before = lab.status()
+        primary, joiner = before["primary"], before["backup"]
+        lab.kill("backup")
+
+        def has_enrolled(_=None):
+            return lab.log(primary).count("enters the record") > 1
+
+        relay = FarArbiter(lab, primary, 0.02)
+        relay.loses_answers = has_enrolled
+        lab.fault("restart")
+        lab.wait_for("the enrolment", has_enrolled, 30)
+        time.sleep(1)  # for the joiner to read it
+        lab.fault("wipe arbiter")
+        relay.loses_answers = lambda: False
+        for machine in primary, joiner:
+            self.wait_record_lost(lab, machine)
+        lab.output_of(primary, "restore-record")
+        lab.wait_protected(30)
+        self.assertEqual(count(client), 2)

@@ -12,6 +12,16 @@ from support.faults import FaultTest
 AMPLE_PPS = 100_000
 RATE = 2000
 
+THREAD_FOR_EACH = """
+import hashlib, socket, threading
+def serve(client):
+    while client.recv(1):
+        client.sendall(hashlib.pbkdf2_hmac("sha256", b"", b"", 500_000))
+listener = socket.create_server(("", 8583), backlog=100)
+while True:
+    threading.Thread(target=serve, args=[listener.accept()[0]]).start()
+"""
+
 SILENCE = "^the (backup|primary) was silent$"
 
 
@@ -55,6 +65,18 @@ class Overload(FaultTest):
             time.sleep(1.5)  # the batch in which it is first preempted is slow, and so has always had a note
             lab.wait_for("the note", lambda status: "the load is too much for the guest" in status["note"], 3)
         lab.wait_for("the note's end", lambda status: not status["note"])
+
+    def test_so_does_one_with_a_thread_for_each_connection(self):
+        lab = self.start_lab(guest=["/usr/bin/python3", "-I", "-S", "-c", THREAD_FOR_EACH], storage=None)
+        for client in [self.connect(lab) for _ in range(80)]:
+            client.sendall(b"!")
+        time.sleep(2)
+        notes = []
+        for _ in range(10):
+            notes.append(lab.status()["note"])
+            time.sleep(0.1)
+        with self.known_bug(1105):
+            self.assertGreater(sum("the load is too much for the guest" in note for note in notes), 5, notes)
 
     def test_a_primary_that_crawls_is_the_one_that_goes(self):
         lab = self.start_lab()

@@ -64,6 +64,7 @@ class Package(SystemTest):
         packed = (root / "lib/systemd/system/abreast-mount.service").read_text()
         # Each of these would give it a mount namespace, and so hide its mounts.
         self.assertNotRegex(packed, r"(?m)^(Protect|Private|Bind|Read|Inaccessible|Proc|Mount)")
+        self.assertIn("\nKillMode=process\n", packed)  # bug 990
         mount_unit.write_text(packed.replace("=/usr/bin/", f"={root}/usr/bin/"))
         verified = output_of("systemd-analyze", "verify", "--man=no", unit, mount_unit)
         self.assertNotIn("abreast", verified)

@@ -70,9 +70,12 @@ class PowerCutTest(FaultTest):
     def start_counter(self, **options):
         """A lab, and a function that gives the next number, always on the same connection."""
         lab = self.start_lab(guest=obliging.COMMAND, **options)
+        return lab, self.connect_counter(lab)
+
+    def connect_counter(self, lab):
         client = self.connect(lab, timeout_s=30)
         ask(client, "exec('import itertools; numbers = itertools.count(1)', globals())")
-        return lab, lambda: ask(client, "next(numbers)")
+        return lambda: ask(client, "next(numbers)")
 
     def assert_never_serves(self, lab):
         lab.fault("restart")
@@ -186,6 +189,16 @@ class Stopping(PowerCutTest):
             processes.wait_until_gone(running, 10)
             self.assertEqual(lab.restart(PROTECTED_WITHIN_S)["epoch"], before["epoch"] + 1)
             wait_steady(lab)
+
+    def test_the_next_start_needs_no_spare(self):  # bug 997
+        lab = self.start_lab(spares=1)
+        # The load keeps the replicas saving to their last moment.
+        with self.load_through_an_outage(lab, connections=10, rate=200, hw_share=0, trickle=0, patience=60):
+            before, running = lab.wait_warm(30), [lab.state().nodes[machine].process for machine in "abc"]
+            lab.output_of("a", "stop", "--yes")
+            processes.wait_until_gone(running, 10)
+            self.boot(lab, before["primary"], before["backup"])
+            lab.wait_new_epoch(before, SERVES_WITHIN_S)
 
     def test_the_labs_restart_waits_for_its_stop(self):
         lab, count = self.start_counter()

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import socket
 import tempfile
 import threading
 import time
@@ -50,6 +51,12 @@ class RestartTest(ServerTest):
         for client in clients:
             self.assertRaises(ConnectionResetError, client.recv, 1)
 
+    def issuer(self, lab):
+        with lab.inside("clients"):
+            listener = self.enterContext(socket.create_server(("198.18.0.1", 7001)))
+        listener.settimeout(20)
+        return listener
+
     def open_ledger(self, lab):
         client = self.connect(lab, timeout_s=20)
         self.assertEqual(ask(client, "ledger"), "NameError")
@@ -89,6 +96,21 @@ class Restart(RestartTest):
         connection = self.connect(lab, port=redis_server.PORT)
         connection.sendall(b"INCR debits\r\n")
         self.assertIn(int(connection.recv(100)[1:]) - last, (1, 2))
+
+    def test_it_needs_no_spare_that_has_just_died(self):  # bug 1110
+        def keep_it_saving():
+            with contextlib.suppress(ConnectionError):
+                while client.sendall(b"1") or client.recv(100):
+                    pass
+
+        lab = self.start(obliging.COMMAND, spares=1)
+        before, client = lab.wait_warm(30), self.connect(lab, timeout_s=20)
+        [spare] = set("abc") - {before["primary"], before["backup"]}
+        lab.fault(f"kill {spare}")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(keep_it_saving)
+            self.restart(lab, before["primary"])
+        self.assertEqual(ask(self.connect(lab, timeout_s=20), "1"), 1)
 
     def test_it_ends_a_hang_of_both_twins_and_the_new_server_is_protected_like_any(self):
         lab = self.start(obliging.COMMAND, spares=1)
@@ -147,7 +169,7 @@ class Restart(RestartTest):
         self.debit(client, range(3))
 
 
-class WithTheLog(RestartTest):
+class WithTheDefaultStorage(RestartTest):
     storage = None
     cores = 4
 
@@ -195,6 +217,61 @@ class WithTheLog(RestartTest):
             self.assertIn("the old one is back", restart.result().stderr)
         self.debit(client, range(3))
 
+    def test_waiting_clients_are_reset_though_the_power_fails_before_a_server_that_dials_listens(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        dial = "socket.create_connection(('198.18.0.1', 7001)).recv(1)"
+        start = f"import os, socket; os.listdir('{folder}') and {dial}"
+        lab = self.start([*obliging.COMMAND[:-1], start + obliging.SERVER], 'outbound.allow=["198.18.0.1/32"]')
+        issuer = self.issuer(lab)
+        clients = [self.connect(lab, timeout_s=10) for _ in range(20)]
+        for client in clients:
+            self.assertEqual(ask(client, "1"), 1)
+        os.mkdir(f"{folder}/dial")
+        with ThreadPoolExecutor() as pool:
+            restart = pool.submit(lab.abreast, "b", "restart", "--yes", "--timeout", "30")
+            link = self.enterContext(issuer.accept()[0])
+            lab.fault("kill all")
+            lab.fault("restart")
+            link.sendall(b"!")
+            restart.result()
+        lab.wait_protected(30)
+        for client in clients:
+            self.assertRaises(ConnectionResetError, client.recv, 1)
+
+    def test_and_so_they_are_if_the_new_server_was_saved_without_a_lease(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        start = f"import os, time; os.listdir('{folder}') and time.sleep(3)"
+        lab = self.start([*obliging.COMMAND[:-1], start + obliging.SERVER], "service.when_alone=pause")
+        clients = [self.connect(lab, timeout_s=10) for _ in range(20)]
+        for client in clients:
+            self.assertEqual(ask(client, "1"), 1)
+        os.mkdir(f"{folder}/slow")
+
+        def starters(status):
+            return {name for name, it in status["machines"].items() if it and "server to listen" in it["note"]}
+
+        with ThreadPoolExecutor() as pool:
+            pool.submit(lab.abreast, "a", "restart", "--yes", "--timeout", "8")
+            (other,) = set("ab") - starters(lab.wait_for("the new server", starters, 20))
+            lab.fault(f"kill {other}")
+            time.sleep(6)
+        lab.fault("kill all")
+        lab.restart(40)
+        for client in clients:
+            self.assertRaises(ConnectionResetError, client.recv, 1)
+
+    def test_a_new_service_that_may_not_serve_alone_can_dial_before_it_listens(self):
+        dial = "import socket; socket.create_connection(('198.18.0.1', 7001)).recv(1)"
+        settings = ["service.when_alone=pause", 'outbound.allow=["198.18.0.1/32"]']
+        lab = self.start([*obliging.COMMAND[:-1], dial + obliging.SERVER], *settings, unstarted=True)
+        issuer = self.issuer(lab)
+        lab.fault("restart")
+        self.enterContext(issuer.accept()[0]).sendall(b"!")
+        lab.wait_for("service", lambda status: status["protected"] and status["serving"], 20)
+        self.assertEqual(ask(self.connect(lab), "1"), 1)
+
     def test_a_server_that_may_not_serve_alone_has_its_timers_until_it_listens(self):
         folder = self.enterContext(tempfile.TemporaryDirectory())
         os.chmod(folder, 0o755)
@@ -209,6 +286,31 @@ class WithTheLog(RestartTest):
         self.assertIn("has started anew", lab.output_of("a", "restart", "--yes", "--timeout", "15"))
         self.assertRaises(ConnectionResetError, client.recv, 1)
         self.assert_debits(self.open_ledger(lab), 3)
+
+    def assert_old_server_returns_in_spite_of(self, fault, undoing, *settings):
+        def starting(status):
+            return [name for name, each in status["machines"].items() if each and "server to listen" in each["note"]]
+
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        start = f"import os, time; os.listdir('{folder}') and ([time.sleep(0.05) for _ in range(80)], os._exit(1))"
+        lab = self.start([*obliging.COMMAND[:-1], start + obliging.SERVER], *settings)
+        self.assertEqual(ask(self.connect(lab), "(balance := 900)"), 900)
+        os.mkdir(f"{folder}/mistake")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(lab.abreast, "a", "restart", "--yes", "--timeout", "10")
+            [machine, *_] = starting(lab.wait_for("the new server", starting, 30))
+            lab.fault(fault.format(machine))
+            time.sleep(21)
+            lab.fault(undoing)
+        lab.wait_for("the old server", lambda now: now["serving"], 60)
+        self.assertEqual(ask(self.connect(lab, 30), "balance"), 900)
+
+    def test_an_outage_of_etcd_does_not_use_up_a_new_servers_time_to_fail(self):  # bug 1093
+        self.assert_old_server_returns_in_spite_of("cut arbiter", "heal")
+
+    def test_nor_does_a_machine_that_stands_still_where_none_may_serve_alone(self):  # bug 1173
+        self.assert_old_server_returns_in_spite_of("pause {}", "resume", "service.when_alone=pause")
 
     def test_as_configured_with_a_missing_program_is_refused_and_harms_nothing(self):
         lab = self.start(obliging.COMMAND)

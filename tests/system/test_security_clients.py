@@ -138,8 +138,8 @@ class Hogs(ClientTest):
                 self.flood(lab, wave)
             status, later = lab.status(), self.most_mib(lab)
             self.assertLess(status["connections_tracked"], MOST_HALF_OPEN + 2000)
+            self.assertEqual(status["epoch"], 1, status)  # first, since a join takes memory too
             self.assertLess(later, full + 32)
-            self.assertEqual(status["epoch"], 1, status)
             self.fail_over(lab)
             self.flood(lab, 5)
         self.assertGreater(load.result["connections_opened"], 400)

@@ -31,6 +31,34 @@ async def main():
     await (await asyncio.start_server(serve, "0.0.0.0", 7000, ssl=context)).serve_forever()
 asyncio.run(main())
 """
+# The first SIGHUP moves it to another port. After the second it hangs up once it has greeted.
+CHANGING = """
+import signal, socket
+signal.signal(signal.SIGHUP, signal.default_int_handler)
+listener, clients = socket.create_server(("", 8583)), []
+for reloads in range(9):
+    try:
+        while True:
+            clients.append(listener.accept()[0])
+            clients[-1].sendall(b"%d" % reloads)
+            if reloads > 1:
+                clients.pop().close()
+    except KeyboardInterrupt:
+        if reloads == 0:
+            listener = socket.create_server(("", 7000))
+"""
+REBINDING_LATE = """
+import signal, socket, sys, time
+signal.signal(signal.SIGHUP, signal.default_int_handler)
+try:
+    with socket.create_server(("", 8583)):
+        time.sleep(9999)
+except KeyboardInterrupt:
+    time.sleep(1.5)
+listener = socket.create_server(("", 8583))
+while True:
+    client = listener.accept(), eval(sys.argv[1])
+"""
 # It computes for long enough that a busy client's next request has come.
 ENDS_AT_NEXT_REQUEST = """
 import signal, time
@@ -241,6 +269,26 @@ class Signal(ServerTest):
         drop = f"setattr(socket.socket, 'accept', {accept})"
         self.assertIsNone(ask(client, f"[__import__('signal').signal(1, lambda *_: 0), {drop}][1]"))
         self.assertEqual(reload(lab).returncode, 0)
+
+    def test_one_that_moves_the_port_or_makes_the_server_greet_and_hang_up_is_given(self):  # bug 1091
+        lab = self.start_server(["/usr/bin/python3", "-I", "-S", "-c", CHANGING], storage=None)
+        for reloads_so_far in b"1", b"2":
+            lab.wait_protected()
+            result = reload(lab)
+            self.assertEqual(result.returncode, 0, result.stderr)
+            self.assertEqual(self.connect(lab, 30, 7000).recv(1), reloads_so_far)
+
+    def reload_that_rebinds_late(self, then):
+        lab = self.start_server(["/usr/bin/python3", "-I", "-S", "-c", REBINDING_LATE, then], storage=None)
+        return reload(lab)
+
+    def test_one_that_makes_the_server_rebind_late_and_end_at_its_next_client_is_refused(self):  # bug 1175
+        self.assertIn("was not given", self.reload_that_rebinds_late("sys.exit()").stderr)
+
+    def test_one_that_only_makes_it_rebind_late_is_given(self):
+        result = self.reload_that_rebinds_late("0")
+        with self.known_bug(1091):
+            self.assertEqual(result.returncode, 0)
 
     def test_one_that_an_idle_server_heeds_only_at_its_next_request_is_refused(self):
         lab = self.start_server(obliging.COMMAND, storage="none")

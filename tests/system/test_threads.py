@@ -2,7 +2,9 @@
 
 import os
 import select
+import tempfile
 import time
+from pathlib import Path
 
 from support.servers import Repeating, ServerTest
 
@@ -152,6 +154,20 @@ class Threads(ServerTest):
         self.light_fuse(lab.status(), int(ask("fuse")))
         ask("sow")
         ask("lit")
+        reaper.sendall(b"reap\n")
+        with self.known_bug(6):
+            self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
+
+    def test_nor_by_the_checkpoint_for_a_path_that_a_program_has_made_too(self):
+        path = Path(self.enterContext(tempfile.TemporaryDirectory()), "pid")
+        path.parent.chmod(0o777)
+        lab = self.start_server(["tests/threaded_server"], storage=None)
+        ask, reaper = self.asker(lab), self.connect(lab, port=PORT)
+        self.assertEqual(ask(f"make {path}"), "made")
+        self.light_fuse(lab.status(), int(ask("fuse")))
+        ask("sow")
+        path.touch()
+        time.sleep(1.5)  # the guest looks once a second
         reaper.sendall(b"reap\n")
         with self.known_bug(6):
             self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")

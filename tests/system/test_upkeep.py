@@ -123,6 +123,26 @@ class LinkCertificates(UpkeepTest):
         self.issue(lab, "b", 86400, "for-etcd.pem")
         lab.wait_protected()
 
+    def test_only_the_chain_that_is_used_for_etcd_is_judged(self):  # bug 1092
+        lab = self.start_lab(arbiter_tls=True)
+        file = lab.layout.file
+        for words in (
+            "x509 -in ca.pem -signkey ca.key -days -1 -out expired.pem",
+            "req -x509 -key b.key -subj /CN=other -days 3650 -out other.pem",
+            "x509 -in ca.pem -CA other.pem -CAkey b.key -days 99 -out renewed.pem",
+        ):
+            subprocess.run(["openssl", *words.split()], cwd=file(""), check=True, capture_output=True)
+
+        def check_with(**files):
+            for key, names in files.items():
+                Path(file(key)).write_text("".join(Path(file(f"{name}.pem")).read_text() for name in names))
+            change_settings(lab, "b", "arbiter", **{key: file(key) for key in files})
+            return lab.abreast("b", "check")
+
+        self.assert_succeeds(check_with(certificate=["b", "expired"], authority=["expired", "ca", "other"]))
+        self.assert_succeeds(check_with(certificate=["b", "renewed"], authority=["expired", "other"]))  # bug 1172
+        self.assertIn("has expired", check_with(certificate=["b"], authority=["expired", "other"]).stderr)
+
 
 class StorageKey(UpkeepTest):
     storage = None

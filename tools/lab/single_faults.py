@@ -72,16 +72,6 @@ def wait_steady(lab, timeout_s=10):
             raise LabError(f"The pair did not stay protected. The status is {status}")
 
 
-def wait_for_writes(lab, since):
-    """Waits until etcd has taken a write that each replica has sent since then."""
-
-    def all_have_written(status):
-        replicas = [each for each in status["machines"].values() if each and each["role"] in ("primary", "backup")]
-        return all(each["arbiter_silent_ms"] / 1000 < time.monotonic() - since for each in replicas)
-
-    lab.wait_for("the replicas to meet etcd again", all_have_written, 30)
-
-
 def endure(lab, step, timeout_s=10):
     """Injects a fault, undoes it, and waits for the pair to be protected again."""
     before, began_unix_ms = lab.wait_protected(), time.time() * 1000
@@ -90,7 +80,4 @@ def endure(lab, step, timeout_s=10):
     during = lab.status()
     lab.fault(UNDOING[step.words.split()[0].partition("-")[0]])
     undone_at = time.monotonic()
-    # A fleet's replicas write so seldom that they say `protected` throughout a restart of etcd: bug 1050.
-    if step.words == "kill arbiter" and lab.state().services:
-        wait_for_writes(lab, undone_at)
     return Outcome(began_unix_ms, before, during, wait_steady(lab, timeout_s) - undone_at)

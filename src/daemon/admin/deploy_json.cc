@@ -7,7 +7,7 @@
 namespace abreast::replica {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DeployOrder, release, allowed_ms, may_lose,
-                                                drops_store, rehearsed_signal)
+                                                drops_store, rehearsed_signal, heeds_backlog)
 
 }  // namespace abreast::replica
 

@@ -73,6 +73,7 @@ io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequ
             .new_value = request.next};
   }
   if (request.kind == Asked::kInspect) return {.kind = Kind::kInspect, .member = request.member};
+  if (request.kind == Asked::kPing) return {.kind = Kind::kPing, .member = request.member};
   if (request.wants_notices) return {.key = record_key(config), .kind = Kind::kReadAround};
   Kind kind = request.kind == Asked::kRead     ? Kind::kRead
               : request.kind == Asked::kSwap   ? Kind::kSwap

@@ -4,6 +4,7 @@
 
 #include "base/json_text.h"
 #include "base/random.h"
+#include "config/machine_memory.h"
 #include "daemon/admin/status_json.h"
 #include "daemon/loop/fleet_status.h"
 #include "daemon/loop/stop_signal.h"
@@ -21,6 +22,13 @@ constexpr Duration kCommandIsSettledWithin = kCommandExpiresAfter + 1s;
 constexpr Duration kPauseAfterError = 1s;
 constexpr Duration kStuckAfter = 10s;
 constexpr int kRetriesPerInterval = 4;
+
+// A joiner goes on growing while copies are being freed, so this is twice what a new copy leaves.
+bool has_memory_to_spare() {
+  constexpr uint64_t kReserveIsOneIn = 5;
+  const guest::Gauge memory = config::machine_memory();
+  return memory.has_room(memory.limit / kReserveIsOneIn);
+}
 
 Role role_named(const std::string& name) {
   return name == "spare"     ? Role::kSpare
@@ -93,6 +101,7 @@ Duration FleetAgentLoop::step() {
   fleet::Plan plan = agent_.step(Clock::now(), sight);
   for (const std::string& sentence : plan.news) spdlog::info(sentence);
   for (const fleet::Change& change : plan.changes) apply(change);
+  doubts_join_ = plan.doubts_join;
   bool same_order = std::exchange(order_, plan.order) == plan.order;
   const bool starts_replica = !replica_ && !order_.service.empty();
   if (starts_replica) start_replica();
@@ -130,7 +139,8 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
                      status["wants_backup"], status["standby"].is_string()};
   }
   replica_is_member_ = sight.replica && sight.replica->role == Role::kMember;
-  if (fleet::is_placed(sight.replica)) copies_.end_all();
+  const bool keeps_copies = doubts_join_ && !replica_is_member_ && has_memory_to_spare();
+  if (fleet::is_placed(sight.replica) && !keeps_copies) copies_.end_all();
   status["copies"] = copies_.states();
   std::lock_guard lock(mutex_);
   status_ = std::move(status);

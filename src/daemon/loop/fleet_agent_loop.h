@@ -63,6 +63,7 @@ class FleetAgentLoop {
   fleet::Order order_;
   std::unique_ptr<ReplicaProcess> replica_;
   bool replica_is_member_ = false;  // when it was last asked
+  bool doubts_join_ = false;        // see fleet::Plan
   WarmCopies copies_{config_, program_, file_, upkeep_};
   FleetFiles files_{config_, file_};
   FleetWitness witness_{config_};

@@ -218,10 +218,16 @@ void RealEnvironment::expect_warm_joiner(bool expects) {
   if (gives_up && !needs_tracking() && image_ && !link_.carries_image()) image_->stop_tracking();
 }
 
+// An order to stop or restart lets touches pass. They tell how far the disks have come, and a
+// recovery that missed that would take etcd to have forgotten something.
 void RealEnvironment::ask_arbiter(const replica::ArbiterRequest& request) {
   io::EtcdRequest asked = to_etcd(config_, request);
-  if (restart_watch_.holds_back(request.id, asked)) return;
-  if (!stop_watch_.is_stopping() || asked.only_reads()) etcd_.submit(request.id, std::move(asked));
+  const bool is_touch =
+      request.kind == replica::ArbiterRequest::Kind::kSwap && request.next == request.expected;
+  if (!is_touch && !asked.only_reads() &&
+      (restart_watch_.holds_back(request.id, asked) || stop_watch_.is_stopping()))
+    return;
+  etcd_.submit(request.id, std::move(asked));
 }
 
 // A fleet's machine may have one for another service.

@@ -38,7 +38,7 @@ Time RestartWatch::advance(Time now) {
 }
 
 bool RestartWatch::holds_back(uint64_t id, const io::EtcdRequest& request) {
-  if (!quiet_until_ || request.only_reads()) return false;
+  if (!quiet_until_) return false;
   held_.emplace_back(id, request);
   return true;
 }

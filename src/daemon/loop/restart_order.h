@@ -1,8 +1,9 @@
 // How `abreast restart` reaches every machine: by an order in etcd. That names the record's
 // count of restarts, and so is void once it has been carried out.
 //
-// Machines read it at different times. So a replica first writes nothing to etcd for long enough
-// that all have, and only then ends its guest. None can then take over from another that has ended.
+// Machines read it at different times. So a replica first leaves the record as it is for long
+// enough that all have, and only then ends its guest. None can then take over from another that has
+// ended.
 #pragma once
 
 #include "config/config.h"

@@ -71,6 +71,7 @@ replica::Settings replica_settings(const config::Config& config) {
       .guest_timeout = config.timing.guest_timeout,
       .self_doubt = config::self_doubt(config),
       .drains_fast = config.timing.profile == config::TimingProfile::kFast,
+      .max_frames_per_s = service.max_frames_per_s,
       .lag_limit = config.timing.lag_limit,
       .hold_limit = config.timing.hold_limit};
   if (settings.subnet) settings.local_subnets.push_back(*settings.subnet);

@@ -305,7 +305,10 @@ std::optional<std::string> sign_of_rival(const config::Config& config, const Cen
   bool pair_serves = census.own->serves;
   for (const replica::Testimony& holder : census.holders) {
     const replica::Record& theirs = holder.record.value();
-    const bool is_partner = theirs.names(self) && ours.names(holder.witness);
+    // A joiner may have read its enrolment, whose answer this primary never had.
+    const bool is_enrolled = theirs.primary == self && ours.primary == self &&
+                             theirs.backup == holder.witness && theirs.epoch == ours.epoch;
+    const bool is_partner = is_enrolled || (theirs.names(self) && ours.names(holder.witness));
     if (is_partner ? revives && theirs.primary != self && ours.primary != self
                    : holder.serves || !ours.is_later_than(theirs)) {
       return sign_of(holder);

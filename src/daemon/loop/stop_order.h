@@ -1,7 +1,7 @@
 // How `abreast stop` ends a service on every machine: by an order in etcd, which spares read too.
 //
 // With storage, all that clients know is on the disks at every moment, so ending is safe at any
-// time and in any order. The order only keeps it tidy. A machine that has read it writes no more to
+// time and in any order. The order only keeps it tidy. A machine that has read it no longer changes
 // the record, and ends once the others have had the time to read it. So no survivor takes over, and
 // every disk goes on counting. journal/stopping-is-a-planned-power-cut.md
 #pragma once

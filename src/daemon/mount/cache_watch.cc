@@ -1,35 +1,17 @@
 #include "daemon/mount/cache_watch.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/descriptor.h"
 #include "base/time.h"
+#include "daemon/mount/cached_file.h"
 #include "daemon/mount/mount_point.h"
 
 namespace abreast::daemon {
 namespace {
 
 constexpr Duration kCheckEvery = 50ms;
-
-// How Linux names an inode of FUSE's to open_by_handle_at().
-struct InodeHandle {
-  uint32_t bytes = 3 * sizeof(uint32_t);
-  int type = 0x81;  // FILEID_INO64_GEN
-  uint32_t high = 0;
-  uint32_t low = 0;
-  uint32_t generation = 0;
-};
-
-void ask_for_status(const Descriptor& root, uint64_t inode) {
-  InodeHandle handle{.high = static_cast<uint32_t>(inode >> 32),
-                     .low = static_cast<uint32_t>(inode)};
-  const Descriptor file(
-      open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC));
-  struct stat status {};
-  if (file) fstat(file.get(), &status);
-}
 
 }  // namespace
 
@@ -64,7 +46,7 @@ void CacheWatch::run(const std::stop_token& stop) {
   for (std::set<uint64_t> inodes; !(inodes = await_inodes(stop)).empty();) {
     const Descriptor root(open(volume_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (!root) continue;  // The service is down.
-    for (const uint64_t inode : inodes) ask_for_status(root, inode);
+    for (const uint64_t inode : inodes) ask_for_size(find_inode(root, inode));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <fuse_lowlevel.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <climits>
@@ -15,10 +16,12 @@
 
 #include "base/error.h"
 #include "daemon/mount/cache_watch.h"
+#include "daemon/mount/cached_file.h"
 #include "daemon/mount/caller.h"
 #include "daemon/mount/mount_point.h"
 #include "daemon/mount/read_hook.h"
 #include "protocol/mount/folder_numbers.h"
+#include "protocol/mount/known_sizes.h"
 
 namespace abreast::daemon {
 
@@ -31,15 +34,22 @@ struct FileSystem::State {
 
   struct Write {
     bool appends_by_default() const { return (open_flags & O_APPEND) != 0; }
+    // With O_DIRECT, io_uring may append on a thread's way out of any other call.
+    bool may_be_hidden_append() const {
+      return (open_flags & (O_DIRECT | O_APPEND)) == O_DIRECT &&
+             known_end != mount::KnownSizes::Match::kNone;
+    }
 
     fuse_req_t request;
+    uint64_t node;
     uint64_t handle;
     int64_t offset;
     int open_flags;
+    mount::KnownSizes::Match known_end;  // whether Linux would have made an append at `offset`
   };
   // What its caller means by it.
   struct Intent {
-    bool appends = false;
+    std::optional<bool> appends;  // if its call shows that
     Buffer bytes;  // the request's, and then those of any further ones that the call will make
     size_t requests_bytes = 0;
   };
@@ -51,11 +61,15 @@ struct FileSystem::State {
 
   mount::Client& client;
   uint16_t volume;
+  std::filesystem::path path;
+  io::MountId id;
   CacheWatch cache;
   ReadHook hook;
   fuse_session* session = nullptr;
   fuse_buf request{};
   mount::FolderNumbers folders{};
+  mount::KnownSizes sizes{};
+  bool has_logged_refusal = false;
   std::map<uint64_t, Listing> listings{};
   uint64_t listings_opened = 0;
   std::map<fuse_req_t, uint64_t> waiting_locks{};             // their calls' numbers
@@ -68,6 +82,7 @@ namespace {
 using wire::FileCall;
 using Kind = FileCall::Kind;
 using State = FileSystem::State;
+using Match = mount::KnownSizes::Match;
 using Request = fuse_req_t;
 using Inode = fuse_ino_t;
 
@@ -127,18 +142,26 @@ void ask_for_nothing(Request request, const FileCall& call, std::string_view nam
   ask(request, call, bytes_of_text(names), [=](long, Bytes) { fuse_reply_err(request, 0); });
 }
 
-// Calls `inquire(the request's Caller)` on a thread of its own, and then `go_on(its result)` here.
+// Calls `inquire()` on a thread of its own, and then `go_on(its result)` here.
 template <typename Inquire, typename GoOn>
-void ask_caller(Request request, Inquire inquire, GoOn go_on) {
-  auto job = [=, thread = fuse_req_ctx(request)->pid]() -> std::function<void()> {
+void ask_aside(Request request, Inquire inquire, GoOn go_on) {
+  auto job = [=]() -> std::function<void()> {
     let_thread_use_volumes();
-    return std::bind_front(go_on, inquire(Caller::await(thread)));
+    return std::bind_front(go_on, inquire());
   };
   try {
     state_of(request).inquiries.push_back(std::async(std::launch::async, std::move(job)));
   } catch (const std::system_error&) {
     fuse_reply_err(request, ENOMEM);
   }
+}
+
+// The same for `inquire(the request's Caller)`.
+template <typename Inquire, typename GoOn>
+void ask_caller(Request request, Inquire inquire, GoOn go_on) {
+  const pid_t thread = fuse_req_ctx(request)->pid;
+  ask_aside(
+      request, [=] { return inquire(Caller::await(thread)); }, go_on);
 }
 
 timespec time_of(const wire::FileTime& time) { return {time.seconds, time.nanoseconds}; }
@@ -159,12 +182,18 @@ fuse_entry_param entry_of(const wire::FileStatus& status) {
                    .st_ctim = time_of(status.changed)}};
 }
 
+void forget(State& state, Inode node, uint64_t times) {
+  state.folders.forget(node, times);
+  state.sizes.forget(node, times);
+}
+
 void ask_for_entry(Request request, const FileCall& call, std::string_view names) {
-  mount::FolderNumbers& folders = state_of(request).folders;
-  ask_for<wire::FileStatus>(request, call, bytes_of_text(names), [=, &folders](const auto& status) {
+  State& state = state_of(request);
+  ask_for<wire::FileStatus>(request, call, bytes_of_text(names), [=, &state](const auto& status) {
     fuse_entry_param entry = entry_of(status);
-    if (S_ISDIR(status.mode)) entry.ino = folders.tell(call.node, status.node);
-    if (fuse_reply_entry(request, &entry) != 0) folders.forget(entry.ino, 1);
+    if (S_ISDIR(status.mode)) entry.ino = state.folders.tell(call.node, status.node);
+    if (S_ISREG(status.mode)) state.sizes.note_entry(status.node, status.size);
+    if (fuse_reply_entry(request, &entry) != 0) forget(state, entry.ino, 1);
   });
 }
 
@@ -178,21 +207,26 @@ void rename(Request request, Inode from, const char* name, Inode to, const char*
                             });
 }
 
+void give_status(Request request, Inode node, const wire::FileStatus& status) {
+  state_of(request).sizes.note_status(node, status.size);
+  const fuse_entry_param entry = entry_of(status);
+  fuse_reply_attr(request, &entry.attr, 0);
+}
+
 void ask_for_status(Request request, const FileCall& call, Bytes payload = {}) {
   ask_for<wire::FileStatus>(request, call, payload, [=](const auto& status) {
-    const fuse_entry_param entry = entry_of(status);
-    fuse_reply_attr(request, &entry.attr, 0);
+    mount::KnownSizes& sizes = state_of(request).sizes;
+    if (call.kind == Kind::kSetStatus) sizes.settle(call.node, status.size, sizes.now());
+    give_status(request, call.node, status);
   });
 }
 
 // The hook is set while the service may be down. And a file whose size can't be had is said to be
 // endless, so that its read comes here and fails.
 void give_status_to_hook(Request request, Inode node) {
-  const auto reply = [=](const wire::FileStatus& status) {
-    const fuse_entry_param entry = entry_of(status);
-    fuse_reply_attr(request, &entry.attr, 0);
-  };
-  if (node == FUSE_ROOT_ID) return reply({.mode = S_IFDIR | S_IRWXU, .links = 1});
+  const auto reply = std::bind_front(give_status, request, node);
+  if (fuse_req_ctx(request)->pid == state_of(request).hook.thread_id())
+    return reply(wire::FileStatus{.mode = S_IFDIR | S_IRWXU, .links = 1});
   static constexpr wire::FileStatus kEndless{.size = INT64_MAX / 2, .mode = S_IFREG, .links = 1};
   // No file is open any more, and other reads are waiting for the hook's threads.
   if (!state_of(request).client.trouble().empty()) return reply(kEndless);
@@ -203,18 +237,21 @@ void give_status_to_hook(Request request, Inode node) {
 }
 
 void ask_for_handle(Request request, const FileCall& call, std::string_view name = {}) {
-  mount::Client& client = state_of(request).client;
-  CacheWatch& cache = state_of(request).cache;
-  ask_for<wire::FileStatus>(
-      request, call, bytes_of_text(name), [=, &client, &cache](const auto& status) {
-        const Inode node = call.kind == Kind::kCreate ? status.node : call.node;
-        const fuse_entry_param entry = entry_of(status);
-        const fuse_file_info file{.direct_io = 1, .fh = client.keep(status.handle)};
-        const int failure = call.kind == Kind::kCreate ? fuse_reply_create(request, &entry, &file)
-                                                       : fuse_reply_open(request, &file);
-        if (failure == 0) return cache.note_opened(node);
-        client.call({.kind = Kind::kRelease, .handle = file.fh}, {}, [](long, Bytes) {});
-      });
+  State& state = state_of(request);
+  ask_for<wire::FileStatus>(request, call, bytes_of_text(name), [=, &state](const auto& status) {
+    const bool creates = call.kind == Kind::kCreate;
+    const Inode node = creates ? status.node : call.node;
+    if (creates) state.sizes.note_entry(node, status.size);
+    // Linux truncates a file that it has not just created under the file's lock.
+    if (!creates && (call.flags & O_TRUNC) != 0) state.sizes.settle(node, 0, state.sizes.now());
+    const fuse_entry_param entry = entry_of(status);
+    const fuse_file_info file{.direct_io = 1, .fh = state.client.keep(status.handle)};
+    const int failure =
+        creates ? fuse_reply_create(request, &entry, &file) : fuse_reply_open(request, &file);
+    if (failure == 0) return state.cache.note_opened(node);
+    if (creates) forget(state, node, 1);
+    state.client.call({.kind = Kind::kRelease, .handle = file.fh}, {}, [](long, Bytes) {});
+  });
 }
 
 uint64_t handle_of(const fuse_file_info* file) { return file != nullptr ? file->fh : 0; }
@@ -223,6 +260,51 @@ void start(void*, fuse_conn_info* connection) {
   connection->max_write = kMaxRequestBytes;
   // The kernel is to clear set-user-ID bits. And a read is one call, at one moment.
   connection->want &= ~(FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_ASYNC_DIO);
+}
+
+void refuse(Request request) {
+  State& state = state_of(request);
+  if (!std::exchange(state.has_logged_refusal, true)) {
+    spdlog::warn(
+        "In {}, an asynchronous call was refused with EAGAIN, since it may count on an end of its "
+        "file that another machine has moved. Have the program try again, or use O_APPEND.",
+        state.path.string());
+  }
+  fuse_reply_err(request, EAGAIN);
+}
+
+// For a call that isn't seen, and whose `offset` is not the file's true end. It is refused if Linux
+// may have put its last known size there, and otherwise `go_on()` is called. Linux is asked for the
+// size while the call still holds the file's lock, so that a second try is not in doubt.
+template <typename GoOn>
+void resolve_doubt(Request request, Inode node, int64_t offset, Match known_end, GoOn go_on) {
+  State& state = state_of(request);
+  const auto learn = [path = state.path, id = state.id, node] {
+    const Descriptor file = find_inode(open_root(path, id, O_RDONLY), node);
+    const std::optional<int64_t> before = last_known_size(file);
+    return std::pair(before, ask_for_size(file) ? last_known_size(file) : std::nullopt);
+  };
+  ask_aside(request, learn, [=, &state, since = state.sizes.now()](const auto& found) {
+    const auto& [before, after] = found;
+    if (after) state.sizes.settle(node, *after, since);
+    if (after == offset) state.cache.note_cached(node);  // It keeps no size during a truncation.
+    known_end != Match::kOne&& before&& before != offset ? go_on() : refuse(request);
+  });
+}
+
+// After an asynchronous write has failed, Linux cuts the file down to the size that it last knew.
+// That looks like io_uring's own truncation.
+template <typename GoOn>
+void truncate_if_meant(Request request, Inode node, int64_t size, GoOn go_on) {
+  const Match known_end = state_of(request).sizes.match(node, size);
+  if (known_end == Match::kNone) return go_on();
+  ask_caller(request, std::mem_fn(&Caller::truncates), [=](bool is_meant) {
+    if (is_meant) return go_on();
+    ask_for<wire::FileStatus>(request, {.kind = Kind::kStatus, .node = node}, {}, [=](auto status) {
+      if (status.size == size) return give_status(request, node, status);
+      resolve_doubt(request, node, size, known_end, go_on);
+    });
+  });
 }
 
 void set_status(Request request, Inode node, struct stat* status, int which, fuse_file_info* file) {
@@ -244,9 +326,9 @@ void set_status(Request request, Inode node, struct stat* status, int which, fus
                                 .group = status->st_gid};
   // Only a truncation is sure to come with a file's handle, if with any, and not with a folder's.
   const uint64_t handle = (which & FUSE_SET_ATTR_SIZE) != 0 ? handle_of(file) : 0;
-  ask_for_status(request,
-                 {.kind = Kind::kSetStatus, .node = node, .handle = handle, .flags = flags},
-                 bytes_of(wanted));
+  const FileCall call{.kind = Kind::kSetStatus, .node = node, .handle = handle, .flags = flags};
+  const auto set = [=] { ask_for_status(request, call, bytes_of(wanted)); };
+  handle == 0 ? set() : truncate_if_meant(request, node, wanted.size, set);
 }
 
 void read_link(Request request, Inode node) {
@@ -261,34 +343,53 @@ void make(Request request, Inode folder, std::string_view names, mode_t mode) {
 
 void read_file(Request request, Inode node, size_t bytes, off_t offset, fuse_file_info* file) {
   // Only a read for the page cache is on no process's behalf.
-  if (file->lock_owner == 0) state_of(request).cache.note_cached(node);
+  const bool is_for_cache = file->lock_owner == 0;
+  if (is_for_cache) state_of(request).cache.note_cached(node);
   const auto length = static_cast<int64_t>(bytes);
   ask(request, {.kind = Kind::kRead, .handle = file->fh, .offset = offset, .length = length}, {},
       [=](long, Bytes data) {
+        if (is_for_cache && data.size() < bytes)
+          state_of(request).sizes.note_status(node, offset + std::ssize(data));
         fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
       });
 }
 
-// In as many calls as it takes. `done` bytes of the request have been written already.
-void write_rest(Request request, const FileCall& call, Bytes data, size_t done) {
-  const Bytes part = data.first(std::min(data.size(), wire::kMaxFileDataBytes));
-  const auto rest = std::make_shared<Buffer>(part.end(), data.end());
-  FileCall next = call;
-  next.offset += std::ssize(part);
-  state_of(request).client.call(addressed(request, call), part, [=](long count, Bytes) {
-    if (count < 0 && done == 0) return void(fuse_reply_err(request, static_cast<int>(-count)));
-    const size_t written = done + std::max(count, 0L);
-    if (rest->empty() || count < std::ssize(part)) return void(fuse_reply_write(request, written));
-    write_rest(request, next, *rest, written);
-  });
+void confirm(const State::Write& write, size_t count) {
+  const int64_t end = write.offset + static_cast<int64_t>(count);
+  if (count > 0) state_of(write.request).sizes.note_write(write.node, end);
+  fuse_reply_write(write.request, count);
 }
 
-// The kernel's offset for an append is only a guess, so the file server finds the end.
-FileCall call_for(const State::Write& write, bool appends) {
-  return {.kind = Kind::kWrite,
-          .handle = write.handle,
-          .offset = write.offset,
-          .flags = appends ? uint32_t{O_APPEND} : 0};
+// The kernel's offset for an append is only a guess, so the file server finds the end. A write that
+// may or may not be an append is made only where both come to the same.
+FileCall call_for(const State::Write& write, std::optional<bool> appends) {
+  FileCall call{.kind = Kind::kWrite, .handle = write.handle, .offset = write.offset};
+  if (appends.value_or(write.appends_by_default())) {
+    call.flags = O_APPEND;
+  } else if (!appends && write.known_end != Match::kNone) {
+    call.flags = O_EXCL;
+  }
+  return call;
+}
+
+// In as many calls as it takes. `done` of the bytes have been written already.
+void write_rest(const State::Write& write, std::optional<bool> appends,
+                const std::shared_ptr<const Buffer>& bytes, size_t done = 0) {
+  const Bytes part =
+      Bytes(*bytes).subspan(done).first(std::min(bytes->size() - done, wire::kMaxFileDataBytes));
+  FileCall call = addressed(write.request, call_for(write, appends));
+  call.offset += static_cast<int64_t>(done);
+  state_of(write.request).client.call(call, part, [=](long count, Bytes) {
+    if (count == -EAGAIN && done == 0 && call.flags == O_EXCL) {
+      return resolve_doubt(write.request, write.node, write.offset, write.known_end,
+                           [=] { write_rest(write, false, bytes); });
+    }
+    if (count < 0 && done == 0)
+      return void(fuse_reply_err(write.request, static_cast<int>(-count)));
+    const size_t written = done + std::max(count, 0L);
+    if (written == bytes->size() || count < std::ssize(part)) return confirm(write, written);
+    write_rest(write, appends, bytes, written);
+  });
 }
 
 bool starts_with(Bytes all, Bytes first) {
@@ -296,25 +397,30 @@ bool starts_with(Bytes all, Bytes first) {
 }
 
 // Other bytes than the caller's are from io_uring, which may write on a thread's way out of a call.
-State::Intent find_intent(const State::Write& write, Buffer bytes, const Caller& caller) {
+State::Intent find_intent(const State::Write& write, Buffer bytes, const Caller& seen) {
+  const Caller caller = seen.submits() ? seen.submitted() : seen;
   const size_t count = bytes.size();
+  if (write.may_be_hidden_append() && !seen.submits() &&
+      caller.appends(write.open_flags) == false && !caller.writes(bytes)) {
+    return {std::nullopt, std::move(bytes), count};
+  }
   Buffer all = caller.gather(write.offset);
   if (all.empty()) return {caller.appends(write.open_flags), std::move(bytes), count};
-  if (!starts_with(all, bytes)) return {write.appends_by_default(), std::move(bytes), count};
+  if (!starts_with(all, bytes)) return {std::nullopt, std::move(bytes), count};
   return {caller.appends(write.open_flags), std::move(all), count};
 }
 
 void write_as_meant(const State::Write& write, const State::Intent& intent) {
-  const FileCall call = call_for(write, intent.appends);
   const size_t asked = intent.requests_bytes;
-  if (intent.bytes.size() == asked) return write_rest(write.request, call, intent.bytes, 0);
-  ask(write.request, call, intent.bytes, [=](size_t count, Bytes) {
+  if (intent.bytes.size() == asked)
+    return write_rest(write, intent.appends, std::make_shared<Buffer>(intent.bytes));
+  ask(write.request, call_for(write, intent.appends), intent.bytes, [=](size_t count, Bytes) {
     if (count > asked) {
       const Bytes rest = Bytes(intent.bytes).first(count).subspan(asked);
       state_of(write.request).advances[{write.handle, fuse_req_ctx(write.request)->pid}] = {
           write.offset + static_cast<int64_t>(asked), Buffer(rest.begin(), rest.end())};
     }
-    fuse_reply_write(write.request, std::min(count, asked));
+    confirm(write, std::min(count, asked));
   });
 }
 
@@ -329,27 +435,35 @@ bool reply_if_written(const State::Write& write, Bytes bytes) {
   rest.offset += std::ssize(bytes);
   rest.bytes.erase(rest.bytes.begin(), rest.bytes.begin() + std::ssize(bytes));
   if (!rest.bytes.empty()) advances.insert(std::move(found));
-  fuse_reply_write(write.request, bytes.size());
+  confirm(write, bytes.size());
   return true;
 }
 
-void write_file(Request request, Inode, const char* data, size_t count, off_t offset,
+void write_file(Request request, Inode node, const char* data, size_t count, off_t offset,
                 fuse_file_info* file) {
-  const State::Write write{request, file->fh, offset, file->flags};
-  const Bytes bytes = bytes_of_text({data, count});
-  if (reply_if_written(write, bytes)) return;
-  const bool appends = write.appends_by_default();
+  const Match known_end = state_of(request).sizes.match(node, offset);
+  const State::Write write{request, node, file->fh, offset, file->flags, known_end};
+  if (reply_if_written(write, bytes_of_text({data, count}))) return;
+  Buffer bytes(data, data + count);
   const std::optional<Caller> caller = Caller::look_at(fuse_req_ctx(request)->pid);
-  if (caller && !caller->has_many_pieces() && caller->appends(file->flags) == appends)
-    return write_rest(request, call_for(write, appends), bytes, 0);
-  ask_caller(request, std::bind_front(find_intent, write, Buffer(bytes.begin(), bytes.end())),
+  if (caller && !caller->has_many_pieces() && !caller->submits()) {
+    const std::optional<bool> appends = caller->appends(file->flags);
+    if (!appends || (*appends == write.appends_by_default() && !write.may_be_hidden_append()))
+      return write_rest(write, appends, std::make_shared<Buffer>(std::move(bytes)));
+  }
+  ask_caller(request, std::bind_front(find_intent, write, std::move(bytes)),
              std::bind_front(write_as_meant, write));
 }
 
-void allocate(Request request, Inode, int mode, off_t offset, off_t length, fuse_file_info* file) {
+void allocate(Request request, Inode node, int mode, off_t offset, off_t length,
+              fuse_file_info* file) {
   if (mode != 0) return void(fuse_reply_err(request, EOPNOTSUPP));
-  ask_for_nothing(
-      request, {.kind = Kind::kAllocate, .handle = file->fh, .offset = offset, .length = length});
+  const FileCall call{
+      .kind = Kind::kAllocate, .handle = file->fh, .offset = offset, .length = length};
+  ask(request, call, {}, [=](long, Bytes) {
+    state_of(request).sizes.note_write(node, offset + length);
+    fuse_reply_err(request, 0);
+  });
 }
 
 void open_folder(Request request, Inode, fuse_file_info* folder) {
@@ -511,7 +625,7 @@ void add_calls_on_names(fuse_lowlevel_ops& on) {
   };
   on.rename = rename;
   on.forget = [](Request request, Inode node, uint64_t times) {
-    state_of(request).folders.forget(node, times);
+    forget(state_of(request), node, times);
     fuse_reply_none(request);
   };
   on.opendir = open_folder;
@@ -566,7 +680,7 @@ void add_calls_on_files(fuse_lowlevel_ops& on) {
 
 FileSystem::FileSystem(Descriptor device, const std::filesystem::path& path, io::MountId id,
                        uint16_t volume, mount::Client& client)
-    : state_(new State{client, volume, CacheWatch(path), ReadHook(path, id)}) {
+    : state_(new State{client, volume, path, id, CacheWatch(path), ReadHook(path, id)}) {
   fuse_lowlevel_ops operations{.init = start};
   add_calls_on_names(operations);
   add_calls_on_files(operations);

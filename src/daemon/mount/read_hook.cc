@@ -5,14 +5,15 @@
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 #include <sys/fanotify.h>
-#include <sys/stat.h>
 
 #include <condition_variable>
 #include <mutex>
 
 #include "base/error.h"
+#include "daemon/mount/cached_file.h"
 #include "daemon/mount/caller.h"
 #include "daemon/mount/mount_point.h"
+#include "daemon/mount/read_denier.h"
 
 namespace abreast::daemon {
 namespace {
@@ -25,27 +26,32 @@ Descriptor ask_for_events(const std::filesystem::path& volume, io::MountId mount
                                                FAN_UNLIMITED_QUEUE | FAN_NONBLOCK | FAN_CLOEXEC,
                                            O_RDONLY | O_CLOEXEC),
                              "start fanotify"));
-  const Descriptor root(or_throw(open(volume.c_str(), O_PATH | O_CLOEXEC), "find the volume"));
-  struct statx status {};
-  statx(root.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status);
-  if (status.stx_mnt_id != mount) throw Error("Another mount has hidden the volume.");
+  const Descriptor root = open_root(volume, mount, O_PATH);
+  if (!root) throw Error("Another mount has hidden the volume.");
   or_throw(fanotify_mark(events.get(), FAN_MARK_ADD | FAN_MARK_FILESYSTEM, FAN_ACCESS_PERM,
                          root.get(), "."),
            "have fanotify report its reads");
   return events;
 }
 
+Descriptor try_to_start_denier(const Descriptor& events, const std::filesystem::path& volume) {
+  try {
+    return start_read_denier(events);
+  } catch (const Error& error) {
+    spdlog::error("In {}, sendfile and splice will give stale bytes once this mount has ended. {}",
+                  volume.string(), error.what());
+    return {};
+  }
+}
+
 // Linux passes a status on but doesn't keep it, if it has kept another since it asked. That other
 // one may be older. A size that is too large does no harm, since the read then comes to the mount.
 void learn_size(const Descriptor& file) {
-  struct statx told {};
-  struct statx kept {};
-  for (uint64_t least = UINT64_MAX; kept.stx_size < least;) {
-    if (statx(file.get(), "", AT_EMPTY_PATH, STATX_SIZE, &told) != 0 ||
-        statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &kept) != 0) {
-      return;
-    }
-    least = std::min<uint64_t>(least, told.stx_size);
+  for (int64_t least = INT64_MAX, kept = 0; kept < least;) {
+    const std::optional<int64_t> told = ask_for_size(file);
+    if (!told) return;
+    least = std::min(least, *told);
+    kept = last_known_size(file).value_or(least);
   }
 }
 
@@ -62,11 +68,16 @@ void permit_reads(const Descriptor& events, const Descriptor& stopped) {
   }
 }
 
-void run(const std::stop_token& stop, const std::filesystem::path& volume, io::MountId mount) {
+}  // namespace
+
+void ReadHook::run(const std::stop_token& stop, const std::filesystem::path& volume,
+                   io::MountId mount) {
+  thread_id_ = gettid();
   let_thread_use_volumes();
   try {
     const Descriptor events = ask_for_events(volume, mount);
     const Descriptor stopped(or_throw(eventfd(0, EFD_CLOEXEC), "create an eventfd"));
+    const Descriptor denier = try_to_start_denier(events, volume);
     std::array<std::jthread, kReadsAtOnce> threads;
     for (std::jthread& thread : threads)
       thread = std::jthread(permit_reads, std::cref(events), std::cref(stopped));
@@ -80,9 +91,7 @@ void run(const std::stop_token& stop, const std::filesystem::path& volume, io::M
   }
 }
 
-}  // namespace
-
 ReadHook::ReadHook(const std::filesystem::path& volume, io::MountId mount)
-    : thread_(run, volume, mount) {}
+    : thread_([=, this](const std::stop_token& stop) { run(stop, volume, mount); }) {}
 
 }  // namespace abreast::daemon

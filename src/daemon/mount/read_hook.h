@@ -6,6 +6,7 @@
 // journal/bug-671-sendfile-read-a-stale-volume.md
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <thread>
 
@@ -19,7 +20,13 @@ class ReadHook {
   // ask for the root's mode, open and close files, and ask for their status.
   ReadHook(const std::filesystem::path& volume, io::MountId mount);
 
+  // Of the one that asks for the root's mode.
+  pid_t thread_id() const { return thread_id_; }
+
  private:
+  void run(const std::stop_token& stop, const std::filesystem::path& volume, io::MountId mount);
+
+  std::atomic<pid_t> thread_id_ = -1;
   std::jthread thread_;
 };
 

@@ -48,7 +48,10 @@ void forget(Stretch stretch) {
 // Memory is committed when it first becomes writable, and there must then be room for all of it.
 // For a sparse mapping, the server must only be within its limit.
 long commit(const char* call, size_t bytes, bool is_sparse) {
-  return has_memory_for(is_sparse ? 0 : bytes) ? 0 : refuse_at(Limit::kMemory, call, ENOMEM);
+  const size_t needed = is_sparse ? 0 : bytes;
+  const bool fits =
+      has_memory_for(needed) || (unmap_named_files_left_unclaimed() && has_memory_for(needed));
+  return fits ? 0 : refuse_at(Limit::kMemory, call, ENOMEM);
 }
 
 // The server's own limits, from setrlimit(), count what it maps and not what it touches.

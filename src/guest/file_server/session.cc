@@ -276,6 +276,7 @@ long Session::write(const FileCall& call, Node& file) {
   const int64_t length = call.payload_bytes;
   if (!is_range(offset, length)) return -EINVAL;
   if (length == 0) return 0;
+  if ((call.flags & O_EXCL) != 0 && offset != file.size()) return -EAGAIN;
   // All of it or none, so that no line of an appender's is ever cut short.
   if (long failure = file.allocate(offset, offset + length)) return failure;
   for (int64_t done = 0; done < length;) {

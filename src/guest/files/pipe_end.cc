@@ -5,12 +5,6 @@
 #include <climits>
 
 namespace abreast::guest {
-namespace {
-
-// Linux wakes all who wait for a socket when its state changes, whatever they wait for.
-constexpr uint32_t kEveryEvent = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLHUP;
-
-}  // namespace
 
 PipeEnd::~PipeEnd() {
   if (!unread_.empty()) reset_peer();

@@ -11,6 +11,8 @@ namespace abreast::guest {
 class PipeEnd {
  public:
   static constexpr size_t kMaxUnreadBytes = 64 << 10;
+  // Linux wakes all who wait for a socket when its state changes, whatever they wait for.
+  static constexpr uint32_t kEveryEvent = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLHUP;
 
   explicit PipeEnd(File& owner) : owner_(owner) {}
   PipeEnd(const PipeEnd&) = delete;
@@ -25,8 +27,6 @@ class PipeEnd {
   // For a socket that is about to be closed with something unread. The peer is told so, once.
   void reset_peer();
   int take_error() { return std::exchange(error_, 0); }
-  bool has_error() const { return error_ != 0; }
-  bool peer_has_finished() const { return peer_ == nullptr || peer_->finished_; }
 
   // For the owner's methods of the same names.
   long read(Buffers& buffers, int flags);
@@ -40,6 +40,7 @@ class PipeEnd {
   using Pool = BufferPool<Limit::kPipeBuffers>;
 
   size_t room() const;
+  bool peer_has_finished() const { return peer_ == nullptr || peer_->finished_; }
 
   File& owner_;
   PipeEnd* peer_ = nullptr;

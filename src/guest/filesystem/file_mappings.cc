@@ -189,6 +189,12 @@ Region region_of(const Mapping& mapping) {
   return {mapping.begin, window::offset_of(mapping.begin), mapping.end - mapping.begin};
 }
 
+bool has_name(Node& file) {
+  struct stat status {};
+  file.describe(status);
+  return status.st_nlink > 0;
+}
+
 bool is_kept(const Mapping& mapping) {
   return server_has_ended() && std::ranges::count(control().bequest.kept, region_of(mapping)) != 0;
 }
@@ -295,9 +301,7 @@ void keep_named_files_mappings(Bequest& bequest) {
   constexpr size_t kLeastKeptBytes = 1 << 20;  // less is copied in a few milliseconds
   for (const Mapping& mapping : *by_address) {
     if (mapping.end - mapping.begin < kLeastKeptBytes || mapping.file->is_on_disk()) continue;
-    struct stat status {};
-    mapping.file->describe(status);
-    if (status.st_nlink > 0) keep_for_heir(mapping, bequest);
+    if (has_name(*mapping.file)) keep_for_heir(mapping, bequest);
   }
 }
 
@@ -320,6 +324,22 @@ void adopt_mapping(Node& file, const state::KeptMemory& kept) {
     give_up("the addresses of a file that the last build left mapped are taken");
   gauge(Limit::kMemory).used += window::take_at(kept.address, kept.bytes);
   add_unclaimed(file, kept.offset, kept.address, kept.address + kept.bytes);
+}
+
+bool unmap_named_files_left_unclaimed() {
+  const auto is_left = [](const Mapping& each) {
+    return each.is_unclaimed && has_name(*each.file);
+  };
+  if (std::ranges::none_of(*by_address, is_left)) return false;
+  const SoleCall sole;
+  for (auto each = by_address->begin(); each != by_address->end();) {
+    const MappedRange range = *each;
+    const size_t bytes = range.end - range.begin;
+    if (is_left(*each) && unmap_files(range.begin, bytes) == 0)
+      gauge(Limit::kMemory).used -= window::give_back(range.begin, bytes);
+    each = by_address->upper_bound(range.end);
+  }
+  return true;
 }
 
 const Mapping* find_unclaimed_mapping(Node& file, int64_t offset, size_t bytes) {

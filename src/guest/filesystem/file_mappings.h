@@ -44,7 +44,10 @@ void write_kept_mappings(Node& file, state::Writer& writer);
 // their addresses are not free. Until it is claimed the mapping doesn't hold its file, and goes
 // with it.
 void adopt_mapping(Node& file, const state::KeptMemory& kept);
-// One such that has some of those bytes, or null. After the second it is the server's.
+// Their bytes go back to their files, by a SoleCall. Until then they count as the memory of a
+// server that doesn't know of them. Says whether there were any.
+bool unmap_named_files_left_unclaimed();
+// One that was adopted and has some of those bytes, or null. After the second it is the server's.
 const Mapping* find_unclaimed_mapping(Node& file, int64_t offset, size_t bytes);
 const Mapping* claim_mapping(Node& file, int64_t offset, size_t bytes);
 // Whether the server has a mapping of its own of any of those bytes.

@@ -13,50 +13,65 @@ LoopbackEnd::LoopbackEnd(const TcpSocket& model, const Endpoint& own, const Endp
 }
 
 LoopbackEnd::~LoopbackEnd() {
-  if (options.reset_on_close) end_.reset_peer();
+  if (other_ != nullptr) {
+    other_->other_ = nullptr;
+    options.reset_on_close || unread_bytes() > 0 ? other_->take_reset() : other_->take_fin();
+  }
   forget_tuning();
 }
 
-void LoopbackEnd::notice_reset() {
-  if (end_.take_error() == 0) return;
-  error = ECONNRESET;
-  writing_is_over_ = true;
+void LoopbackEnd::join(LoopbackEnd& other) {
+  end_.join(other.end_);
+  other_ = &other;
+  other.other_ = this;
+}
+
+void LoopbackEnd::take_fin() {
+  if (!connected()) return;
+  has_fin_ = reading_is_shut_ = true;
+  notify(PipeEnd::kEveryEvent);
+}
+
+void LoopbackEnd::take_reset() {
+  if (!connected()) return;
+  error = has_fin_ ? EPIPE : ECONNRESET;
+  was_reset_ = reading_is_shut_ = writing_is_shut_ = true;
+  notify(PipeEnd::kEveryEvent | EPOLLERR);
 }
 
 long LoopbackEnd::read(Buffers& buffers, int flags) {
-  notice_reset();
-  if (unread_bytes() == 0 && (error != 0 || reading_is_shut_)) return -std::exchange(error, 0);
-  return end_.read(buffers, flags);
+  if (unread_bytes() > 0) return end_.read(buffers, flags);
+  if (!reading_is_shut_) return -EAGAIN;
+  return has_fin_ ? 0 : -std::exchange(error, 0);
 }
 
-// As in TCP, only the first write after the other end has closed finds that out.
+// As in TCP, bytes for an end that is closed, or shut both ways, are taken and draw a reset.
 long LoopbackEnd::write(Buffers& buffers) {
-  notice_reset();
-  if (error != 0) return -std::exchange(error, 0);
-  const long count = end_.write(buffers);
-  if (count != -EPIPE || std::exchange(writing_is_over_, true)) return count;
+  if (writing_is_shut_) return error != 0 ? -std::exchange(error, 0) : -EPIPE;
+  if (other_ != nullptr && !other_->is_shut_both_ways()) return end_.write(buffers);
+  if (buffers.remaining() == 0) return 0;
+  if (other_ != nullptr) other_->take_reset();
+  take_reset();
   return static_cast<long>(buffers.skip(SIZE_MAX));
 }
 
 uint32_t LoopbackEnd::readiness() {
-  notice_reset();
-  return (end_.readiness() & ~(writing_is_over_ ? 0 : uint32_t{EPOLLHUP})) |
+  return (end_.readiness() & (EPOLLIN | EPOLLOUT)) |
          (reading_is_shut_ ? uint32_t{EPOLLIN | EPOLLRDHUP} : 0) |
-         (reading_is_shut_ && writing_is_over_ ? uint32_t{EPOLLHUP} : 0) |
-         (error != 0 ? uint32_t{EPOLLERR} : 0);
+         (writing_is_shut_ ? uint32_t{EPOLLOUT} : 0) |
+         (is_shut_both_ways() ? uint32_t{EPOLLHUP} : 0) | (error != 0 ? uint32_t{EPOLLERR} : 0);
 }
 
 // Until a reset, or both FINs.
-bool LoopbackEnd::connected() const {
-  return !end_.has_error() && !(writing_is_over_ && end_.peer_has_finished());
-}
+bool LoopbackEnd::connected() const { return !was_reset_ && !(has_fin_ && writing_is_shut_); }
 
 long LoopbackEnd::shutdown(int how) {
   if (how != SHUT_RD && how != SHUT_WR && how != SHUT_RDWR) return -EINVAL;
   if (!connected()) return -ENOTCONN;
   reading_is_shut_ |= how != SHUT_WR;
-  writing_is_over_ |= how != SHUT_RD;
-  how == SHUT_RD ? notify(EPOLLIN | EPOLLRDHUP | EPOLLHUP) : end_.stop_writing();
+  writing_is_shut_ |= how != SHUT_RD;
+  notify(PipeEnd::kEveryEvent);
+  if (writing_is_shut_ && other_ != nullptr) other_->take_fin();
   return 0;
 }
 

@@ -15,7 +15,7 @@ class LoopbackEnd final : public TcpSocket {
   LoopbackEnd(const TcpSocket& model, const Endpoint& own, const Endpoint& peer);
   ~LoopbackEnd() override;
 
-  void join(LoopbackEnd& other) { end_.join(other.end_); }
+  void join(LoopbackEnd& other);
 
   long read(Buffers& buffers, int flags) override;
   long write(Buffers& buffers) override;
@@ -33,14 +33,18 @@ class LoopbackEnd final : public TcpSocket {
   ListLink queue_link;
 
  private:
-  // Makes a reset by the other end this socket's error.
-  void notice_reset();
+  void take_fin();
+  void take_reset();
+  bool is_shut_both_ways() const { return reading_is_shut_ && writing_is_shut_; }
 
-  PipeEnd end_{*this};
+  PipeEnd end_{*this};  // for the bytes alone
+  LoopbackEnd* other_ = nullptr;
   const Endpoint own_;
   const Endpoint peer_;
   bool reading_is_shut_ = false;
-  bool writing_is_over_ = false;
+  bool writing_is_shut_ = false;
+  bool has_fin_ = false;
+  bool was_reset_ = false;
 };
 
 // The part of a Listener that the server itself can reach, whatever address it is bound to.

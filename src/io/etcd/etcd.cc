@@ -55,9 +55,9 @@ bool is_unavailable(const HttpClient::Response& response) {
   return response.status == 0 || response.status >= kBadGateway;
 }
 
-// They need no login.
+// They need no login. The first request after a member's restart finds its connection dead.
 HttpClient::Post get_metrics(const std::string& url, const GatewayCall& call, Duration timeout) {
-  return {url + call.path, {}, call.body, timeout, true};
+  return {url + call.path, {}, call.body, timeout, /*wants_compression=*/true, /*may_repeat=*/true};
 }
 
 }  // namespace
@@ -143,13 +143,14 @@ void Etcd::start(uint64_t id, Request request) {
     return;
   }
   const bool inspects = request.kind == Request::Kind::kInspect;
-  const bool names_member = inspects || request.kind == Request::Kind::kRecall;
+  const bool names_member = request.is_about_process() || request.kind == Request::Kind::kRecall;
   if (names_member && request.member >= voters().size()) {
     finished_.emplace_back(id, Reply{.error = "no such member", .members = voters().size()});
     return;
   }
   std::shared_ptr<Member> member = names_member ? voters()[request.member] : choose_member();
   auto call = calls_.insert(calls_.end(), {id, std::move(request), member, Clock::now()});
+  if (call->request.kind == Request::Kind::kPing) return ping(call);
   if (inspects || roll_is_outdated_ || (call->request.most_tally && !roll_)) renew_roll();
   if (inspects) return inspect(call);
   login_ && !token_ && may_log_in(call) ? log_in(call) : ask(call);
@@ -164,6 +165,17 @@ void Etcd::inspect(CallPosition call) {
                 finished_.emplace_back(call->id, std::move(reply));
                 calls_.erase(call);
               });
+}
+
+// Nor does this. A proxy's refusal will do for an answer.
+void Etcd::ping(CallPosition call) {
+  http_.start(
+      {.url = call->member->url + encode_request(call->request).path, .timeout = patience()},
+      [this, call](const HttpClient::Response& response) {
+        finished_.emplace_back(
+            call->id, Reply{.members = voters().size(), .is_complaint = !is_unavailable(response)});
+        calls_.erase(call);
+      });
 }
 
 void Etcd::renew_roll() {
@@ -346,7 +358,7 @@ std::shared_ptr<Etcd::Member> Etcd::choose_member() {
     size_t in_flight = 0;
     bool hanging = false;
     for (const Call& call : calls_) {
-      if (call.member != member || call.request.kind == Request::Kind::kInspect) continue;
+      if (call.member != member || call.request.is_about_process()) continue;
       ++in_flight;
       hanging |= now - call.started_at > kSuspiciouslySlow;
     }

@@ -104,6 +104,7 @@ class Etcd {
   void forget_roll();
   void look_for_unnamed_members(const EtcdRoll& roll);
   void inspect(CallPosition call);
+  void ping(CallPosition call);
   void start_recalls(const std::string& key);
   std::shared_ptr<Member> choose_member();
   bool is_of_most_members(const std::string& cluster) const;

@@ -14,8 +14,9 @@ struct Expiry {
   std::chrono::seconds lifetime;
 };
 
-// The first of: this machine's chain, and the last of the authorities, since their file may also
-// hold retired ones. Nothing if no certificate is used.
+// The first in the chain from this machine's certificate to an authority. Either file may hold
+// others, which nothing needs. If the chain leads to none of the authorities, the last of them
+// stands in. Nothing if no certificate is used.
 std::optional<Expiry> first_expiry(const EtcdAccess& access);
 
 }  // namespace abreast::io

@@ -173,6 +173,7 @@ EtcdProgress progress_in_metrics(std::string_view page) {
 
 GatewayCall encode_request(const EtcdRequest& request) {
   if (request.kind == Kind::kInspect) return {"/metrics", ""};
+  if (request.kind == Kind::kPing) return {"/version", ""};
   Json key = {{"key", to_base64(request.key)}};
   // '0' is the letter after '/'.
   if (request.kind == Kind::kList) {

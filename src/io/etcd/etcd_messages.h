@@ -26,6 +26,9 @@ struct EtcdRequest {
     // Lists the same keys, but is linearizable. The reply has the version of the first.
     kReadAround,
     kInspect,  // asks `member` about its process, and has no key
+    // Has none either, and its outcome stays unknown. `is_complaint` says that `member` is up, and
+    // has kept the connection, if there was one.
+    kPing,
   };
 
   std::string key;
@@ -48,6 +51,7 @@ struct EtcdRequest {
   std::string side_value;
   std::string side_ceiling;
 
+  bool is_about_process() const { return kind == Kind::kInspect || kind == Kind::kPing; }
   bool only_reads() const {
     return kind == Kind::kRead || kind == Kind::kList || kind == Kind::kRecall ||
            kind == Kind::kReadAround;

@@ -122,8 +122,10 @@ void HttpClient::start(const Post& post, Callback done) {
   curl_easy_setopt(easy, CURLOPT_ERRORBUFFER, transfer->detail);
   curl_easy_setopt(easy, CURLOPT_WRITEFUNCTION, keep_body);
   curl_easy_setopt(easy, CURLOPT_WRITEDATA, &transfer->response.body);
-  curl_easy_setopt(easy, CURLOPT_PREREQDATA, &transfer->already_sent);
-  ABREAST_CHECK(curl_easy_setopt(easy, CURLOPT_PREREQFUNCTION, allow_only_once) == CURLE_OK);
+  if (!post.may_repeat) {
+    curl_easy_setopt(easy, CURLOPT_PREREQDATA, &transfer->already_sent);
+    ABREAST_CHECK(curl_easy_setopt(easy, CURLOPT_PREREQFUNCTION, allow_only_once) == CURLE_OK);
+  }
   ABREAST_CHECK(curl_multi_add_handle(multi_, easy) == CURLM_OK);
   transfers_.emplace(easy, std::move(transfer));
 }

@@ -12,7 +12,8 @@
 
 namespace abreast::io {
 
-// Uses no proxy, follows no redirect and sends nothing twice. For one thread, except interrupt().
+// Uses no proxy, follows no redirect and sends nothing twice unasked. For one thread, except
+// interrupt().
 class HttpClient {
  public:
   struct Post {
@@ -21,6 +22,7 @@ class HttpClient {
     std::string body;
     Duration timeout{};
     bool wants_compression = false;  // of the answer
+    bool may_repeat = false;         // if a kept-alive connection turns out to be dead
   };
 
   struct Response {

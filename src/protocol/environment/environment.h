@@ -47,6 +47,7 @@ struct ArbiterRequest {
     kRecall,      // what one `member` remembers, which takes no majority and may be out of date
     kPostNotice,  // `next` replaces this machine's notice, which stands beside the record
     kInspect,     // the life of one `member`
+    kPing,        // whether one `member` is up, which its reply tells by `is_complaint`
   };
 
   uint64_t id = 0;

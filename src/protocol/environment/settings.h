@@ -83,6 +83,7 @@ struct Settings {
   Duration guest_timeout = kDefaultGuestTimeout;
   Duration self_doubt = kLongestSelfDoubt;  // see config::self_doubt()
   bool drains_fast = false;
+  size_t max_frames_per_s = 0;  // a ceiling that the port sets on the pace. 0: none
   Duration lag_limit = kDefaultLagLimit;
   // How often each replica of a pair rewrites the record.
   Duration touch_interval = kDefaultTouchInterval;

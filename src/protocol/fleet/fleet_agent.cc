@@ -79,6 +79,8 @@ Plan FleetAgent::step(Time now, const Sight& sight) {
   }
   plan_.replica_is_idle =
       is(sight.replica, Role::kSpare) && fruitless_for_ >= settings_.claim_timeout;
+  const auto claimed = claim_ ? places_.find(claim_->service) : places_.end();
+  plan_.doubts_join = claimed != places_.end() && claimed->second.failures > 0;
   plan_.pause = !plan_.changes.empty()     ? kPauseAfterChange
                 : is_placed(sight.replica) ? kPauseWhenPlaced
                 : claim_ || sight.replica  ? kPauseWhileBusy

@@ -33,7 +33,7 @@ struct Report {
   bool has_standby = false;  // so its primary holds all output, for a warm spare
 };
 
-// It is joining, or a member. Only then does the machine give up its copies of other services.
+// It is joining, or a member. No sooner does the machine give up its copies of other services.
 bool is_placed(const std::optional<Report>& replica);
 
 struct Sight {
@@ -63,6 +63,8 @@ struct Plan {
   Duration pause{};               // until the next step
   // It is getting no place, so the machine may begin copies beside it.
   bool replica_is_idle = false;
+  // The machine has failed at this place before, so a join is no reason yet to end its copies.
+  bool doubts_join = false;
 };
 
 class FleetAgent {

@@ -31,6 +31,7 @@ class FleetAgentTest : public testing::Test {
     sight.replica_failed = false;
     order = plan.order;
     replica_is_idle = plan.replica_is_idle;
+    doubts_join = plan.doubts_join;
     for (const Change& change : plan.changes) {
       if (change.to) registry[change.key] = *change.to;
       if (!change.to) registry.erase(change.key);
@@ -44,6 +45,7 @@ class FleetAgentTest : public testing::Test {
   VacancyRegistry registry;
   Order order;
   bool replica_is_idle = false;
+  bool doubts_join = false;
   Time now{1h};
   uint64_t offered_epoch = 1;
   std::string offering_host = "there";
@@ -129,6 +131,22 @@ TEST_F(FleetAgentTest, AndForFarLongerIfEachTryIsAJoinThatCostsItsCopies) {
     step();
     EXPECT_THAT(run_until_order(claimed, 10min), about(wait_s * 1s + 500ms));
   }
+}
+
+TEST_F(FleetAgentTest, DoubtsAJoinOnlyAtAPlaceThatItHasFailedAt) {
+  for (const bool has_failed : {false, true, true}) {
+    run_until_order(claimed);
+    become(Role::kJoining);
+    step();
+    EXPECT_EQ(doubts_join, has_failed);
+    sight.replica.reset();
+    sight.replica_failed = true;
+    step();
+  }
+  run_until_order(claimed);
+  become(Role::kMember);
+  step();
+  EXPECT_FALSE(doubts_join);
 }
 
 TEST_F(FleetAgentTest, ClaimThatHasYetToJoinMakesWayForAPairThatCountsOnItsCopy) {

@@ -30,13 +30,18 @@ class Pacer {
     if (queueing_ >= tuning::kCongestedAt) congested_at_ = now;
     const double most = now < congested_at_ + tuning::kPaceIsCautiousFor
                             ? std::max(load, tuning::kLeastCautiousFramesPerSecond)
-                            : std::max(most_over_load_ * load, tuning::kLeastFramesPerSecond);
+                            : unhindered_frames_per_second();
     if (queueing_ <= Duration{}) return most;
     // This is a window: what the guest makes in `kCongestedAt` leaves in each round trip.
     const double share = std::max(std::chrono::duration<double>(tuning::kCongestedAt) / queueing_,
                                   tuning::kLeastPaceOverLoad);
     return std::min(
         most, share * std::max(load, tuning::kLeastPaceOverLoad * tuning::kLeastFramesPerSecond));
+  }
+
+  // The pace for the present load, on a network with no queue.
+  double unhindered_frames_per_second() const {
+    return std::max(most_over_load_ * made_.per_second(), tuning::kLeastFramesPerSecond);
   }
 
  private:

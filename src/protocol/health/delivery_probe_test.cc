@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
+
 namespace abreast::replica {
 namespace {
 
@@ -33,6 +35,16 @@ struct Delivery : testing::Test {
 TEST_F(Delivery, RepeatsAloneRaiseNoAlarm) {
   hears_backup = true;
   EXPECT_EQ(run(10s), 0);
+}
+
+TEST_F(Delivery, NorDoRepliesThatWaitBehindTheGuestsBacklog) {
+  situation.has_backlog = true;
+  situation.transit = 3s;
+  hears_detour = false;
+  run(1600ms);
+  hears_backup = hears_detour = true;
+  run(100ms);
+  support::known_bug(1107, [&] { EXPECT_FALSE(probe.doubts_backup()); });
 }
 
 TEST_F(Delivery, MuteBackupIsTriedEverMoreRarelyUntilItIsHeard) {

@@ -48,7 +48,7 @@ void EchoProbe::advance(bool is_primary, Duration longest_interval, bool a_card_
                          primarys_answers_ < kAnswersThatCount && primarys_answers_ % 2 == 0;
   const Duration usual = gives_way ? kGiveWayFor : kPingEvery;
   Duration interval = is_missed || is_new ? kPingAgainEvery : usual;
-  if (is_recent(answered_at_, now)) interval = std::min(interval, longest_interval);
+  if (is_recent(answered_at_, now) || a_card_loses) interval = std::min(interval, longest_interval);
   if (now < pinged_at_ + interval) return;
   const bool is_another = std::exchange(target_, gateway->target()) != gateway->target();
   if (is_another) {
@@ -193,11 +193,14 @@ bool EchoProbe::primary_has_lost_a_ping() const {
 }
 
 bool EchoProbe::primary_passes_all() const {
-  return is_recent(answered_at_, clocks_.awake) && (pings_all_pass() || hairpins_all_pass());
+  return (is_recent(answered_at_, clocks_.awake) && pings_all_pass()) || hairpins_all_pass();
 }
 
+// The hairpins of the last ping may be on their way.
 bool EchoProbe::primary_passes_only_some() const {
-  return is_recent(answered_at_, clocks_.awake) && !primary_passes_all();
+  const bool loses_hairpins =
+      hairpins_back_ > 0 && hairpins_sent_ - hairpins_back_ > kHairpinsPerPing;
+  return is_recent(answered_at_, clocks_.awake) ? !primary_passes_all() : loses_hairpins;
 }
 
 // One that stutters hardly pings.

@@ -57,7 +57,7 @@ class EchoProbe {
   std::optional<Time> primary_unanswered_since() const;
   bool primary_has_lost_a_ping() const;
   // The gateway has lately answered each of them, or forwarded each of many hairpins back. Or only
-  // some. Neither holds if it answers none.
+  // some. Neither holds if it does neither for any.
   bool primary_passes_all() const;
   bool primary_passes_only_some() const;
   bool primary_was_answered_after(Time time) const { return answered_at_ > time; }

@@ -24,12 +24,6 @@ constexpr size_t kMaxUnanswered = 8;
 constexpr Duration kPartnerAnswersWithin = 500ms;
 // So a primary's last promise has run out before an operator can revive it.
 constexpr Duration kPrimarysPromiseLasts = 350ms;
-// A busy client's backlog takes about five round trips after a takeover. Beyond this, P3 has no
-// room for a write in each. One hiccup must not count, since an outrun disk can't come back by
-// itself.
-constexpr Duration kQuickWrite = 150ms;
-constexpr Duration kSlowAfter = 500ms;
-constexpr Duration kClientsCatchUpWithin = 2s;
 
 bool is_same_restoration(const Record& one, const Record& other) {
   return one.lineage == other.lineage && one.restoration == other.restoration;
@@ -113,15 +107,13 @@ void ArbiterSession::write() {
   }
   ask(std::move(request));
   unanswered_.at(last_request_id_).noted_batch = batch_to_note();
-  unanswered_.at(last_request_id_).notes_outrun = notice.is_outrun && notice.position.batch != 0;
 }
 
 SavedNotice ArbiterSession::saved_notice() const {
   const Record& written = next_ ? *next_ : record_;
   if (record_.primary == self_ && written.counts_only(partners_saved_.machine))
     return partners_saved_;
-  return {self_.name, record_.lineage, saved_, logged_batch_,
-          clocks_.now < outruns_until_ && written.counts_only(self_.name)};
+  return {self_.name, record_.lineage, saved_, logged_batch_};
 }
 
 uint64_t ArbiterSession::batch_to_note() const {
@@ -161,6 +153,11 @@ void ArbiterSession::on_reply(const ArbiterReply& reply) {
   }
   if (entry.empty()) {
     if (found) on_evidence(*found);
+    // The write that made the record may be answered after a request that only found it.
+    const auto earlier = about_last_record_.extract(reply.id);
+    if (earlier && earlier.mapped().writes && reply.outcome == ArbiterReply::Outcome::kDone &&
+        found == record_)
+      vouch(reply, earlier.mapped());
     return;
   }
   const Asked& asked = entry.mapped();
@@ -185,9 +182,7 @@ void ArbiterSession::vouch(const ArbiterReply& reply, const Asked& asked) {
   if (rival_ || doubts_answers_) return;
   vouched_at_ = std::max(vouched_at_, asked.at);
   noted_batch_ = std::max(noted_batch_, asked.noted_batch);
-  outrun_is_noted_ |= asked.notes_outrun;
   round_trip_ = clocks_.now - asked.at;
-  if (round_trip_ < kQuickWrite) quick_at_ = clocks_.now;
   answered_at_ = std::max(answered_at_, asked.at);
   if (reply.is_late) {
     if (clocks_.now > late_at_ + kReliableAgainAfter) first_late_at_ = clocks_.now;
@@ -296,8 +291,6 @@ void ArbiterSession::adopt(const Record& record, int64_t version) {
   if (record.epoch != record_.epoch) epoch_began_at_ = clocks_.now;
   lonely_writes_ = 0;
   noted_batch_ = 0;
-  outrun_is_noted_ = false;
-  was_in_pair_ |= record.backup.has_value();
   record_ = record;
   version_ = version;
   own_writes_ = is_alone() ? WriteCount(version) : WriteCount();
@@ -307,7 +300,7 @@ void ArbiterSession::adopt(const Record& record, int64_t version) {
   forked_ = has_copy_ = saw_other_branch_ = partner_awaits_ = false;
   if (rival_ && !is_rival(*rival_)) rival_.reset();
   inquiry_.reset();
-  unanswered_.clear();  // they were about the old record
+  about_last_record_ = std::exchange(unanswered_, {});
   vouched_at_ = asked_at_ = Time::min();
 }
 
@@ -394,7 +387,7 @@ bool ArbiterSession::on_testimony(const Testimony& testimony) {
       theirs.restoration >= record_.restoration)
     give_up_on_record();
   if (has_missed_place_as_standby(testimony)) {
-    const Trust trust = trust_;
+    const Trust trust = forked_ ? Trust::kRolledBack : trust_;
     adopt(theirs, version_);
     trust_ = trust;
   }
@@ -411,7 +404,9 @@ bool ArbiterSession::on_testimony(const Testimony& testimony) {
 // replica's own, or an operator's revival, must first run its course.
 bool ArbiterSession::has_missed_place_as_standby(const Testimony& partners) const {
   const Record& theirs = partners.record.value();
-  return trust_ != Trust::kSound && !forked_ && partners.has_lost_record &&
+  // That very record passes for another history's, if it was read only after the loss was known.
+  const bool is_only_branch = !forked_ || (theirs == found() && !saw_other_branch_ && !has_copy_);
+  return trust_ != Trust::kSound && is_only_branch && partners.has_lost_record &&
          theirs.lineage == record_.lineage && theirs.is_later_than(record_) &&
          theirs.primary == partners.witness && theirs.stands_by(self_) &&
          unanswered_writes() == 0 && !is_inquired_of();
@@ -432,9 +427,6 @@ bool ArbiterSession::arbiter_answers() {
 
 void ArbiterSession::swap(Record next) {
   ABREAST_CHECK(!next_);
-  if (was_in_pair_ && record_.disks.size() > 1 && next.counts_only(self_.name) &&
-      clocks_.now > quick_at_ + kSlowAfter)
-    outruns_until_ = clocks_.now + kClientsCatchUpWithin;
   next_ = std::move(next);
   asked_at_ = Time::min();
 }

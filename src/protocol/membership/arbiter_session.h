@@ -72,11 +72,7 @@ class ArbiterSession {
   }
   const store::Position& saved() const { return saved_; }
   // If only one disk counts: the last batch that the arbiter is known to have been told it has.
-  // Clients can't catch up on a failure in time if each of their round trips waits for a slow
-  // arbiter. So that is told instead that its notices are being outrun, and this is then unlimited.
-  uint64_t noted_batch() const {
-    return outrun_is_noted_ && clocks_.now < outruns_until_ ? UINT64_MAX : noted_batch_;
-  }
+  uint64_t noted_batch() const { return noted_batch_; }
   // Output through that batch waits to be noted, so it writes as soon as that would help.
   void hasten_notice(uint64_t batch);
 
@@ -166,7 +162,6 @@ class ArbiterSession {
     bool knew_of_rival;
     int64_t least_tally;
     uint64_t noted_batch = 0;
-    bool notes_outrun = false;
   };
 
   struct Inquiry {
@@ -207,10 +202,6 @@ class ArbiterSession {
   uint64_t logged_batch_ = 0;
   SavedNotice partners_saved_;
   uint64_t noted_batch_ = 0;
-  Time outruns_until_ = Time::min();
-  bool outrun_is_noted_ = false;
-  bool was_in_pair_ = record_.backup.has_value();
-  Time quick_at_ = clocks_.now;  // when a write was last answered quickly
   int64_t version_;
   // Its own, since the last restoration. The partner's writes may hide a rollback from the version.
   int64_t tally_ = 0;
@@ -244,6 +235,7 @@ class ArbiterSession {
   int64_t others_writes_ = 0;
   Time asked_at_ = Time::min();
   std::map<uint64_t, Asked> unanswered_;
+  std::map<uint64_t, Asked> about_last_record_;  // still unanswered when record() was adopted
 };
 
 }  // namespace abreast::replica

@@ -85,40 +85,26 @@ TEST_F(ArbiterSessionTest, LatenessThatRecursIsRememberedButIsNoOutage) {
   EXPECT_TRUE(session.is_cut_off(100ms));
 }
 
-class SoleDiskTest : public ArbiterSessionTest {
- protected:
-  // Says whether the write warned that answers would outrun it.
-  bool exchange_in(Duration round_trip) {
+TEST_F(ArbiterSessionTest, ASoleDisksAnswersWaitForTheirNoticeHoweverSlowTheArbiterIs) {  // bug 998
+  const auto exchange_slowly = [&] {
     const ArbiterRequest request = next_request();
-    clocks.now += round_trip;
+    clocks.now += 330ms;
     session.on_reply(arbiter.answer(request));
-    return decode_saved_notice(request.saved).value_or(SavedNotice{}).is_outrun;
-  }
-  void take_over(std::initializer_list<Duration> round_trips) {
-    Record alone = kWeAreAlone;
-    alone.disks = {{"A", "a:1"}, {"B", "b:1"}};
-    session.note_saved({0, 4, 10});
-    session.swap(alone);
-    for (const Duration each : round_trips) exchange_in(each);
-    alone.disks.pop_back();
-    session.swap(alone);
-  }
-};
-
-TEST_F(SoleDiskTest, AnswersOutrunASlowArbiterOnlyOnceItKnowsThatAndOnlyBriefly) {
-  take_over({330ms, 330ms});
+  };
+  Record alone = kWeAreAlone;
+  alone.disks = {{"A", "a:1"}, {"B", "b:1"}};
+  session.note_saved({0, 4, 10});
+  session.swap(alone);
+  exchange_slowly();
+  exchange_slowly();
+  alone.disks.pop_back();
+  session.swap(alone);
   EXPECT_EQ(session.noted_batch(), 0);
-  EXPECT_TRUE(exchange_in(330ms));
-  EXPECT_EQ(session.noted_batch(), UINT64_MAX);
-  EXPECT_TRUE(exchange_in(1700ms));
+  exchange_slowly();
+  session.note_saved({0, 4, 11});
   EXPECT_EQ(session.noted_batch(), 10);
-  EXPECT_FALSE(exchange_in(330ms));
-}
-
-TEST_F(SoleDiskTest, TheyNeverOutrunOneThatHasOnlyHadAnElection) {
-  take_over({1200ms, 5ms});
-  EXPECT_FALSE(exchange_in(5ms));
-  EXPECT_EQ(session.noted_batch(), 10);
+  exchange_slowly();
+  EXPECT_EQ(session.noted_batch(), 11);
 }
 
 TEST_F(ArbiterSessionTest, VersionThatItHasOnlyLookedAtExposesARollback) {
@@ -178,6 +164,19 @@ TEST_F(ArbiterSessionTest, UnknownOutcomeIsSettledWhetherOrNotTheSwapHappened) {
   EXPECT_FALSE(vouched()) << "a refusal is only a read";
   exchange();
   EXPECT_TRUE(vouched());
+}
+
+TEST_F(ArbiterSessionTest, SwapWhoseAnswerIsOvertakenByItsRepeatsStillVouches) {  // bug 1161
+  session.swap(kWeAreAlone);
+  const ArbiterReply won = arbiter.answer(next_request());
+  const Time sent = clocks.now;
+  const ArbiterReply refused = arbiter.answer(next_request());
+  exchange();
+  EXPECT_EQ(session.record(), kWeAreAlone);
+  session.on_reply(refused);
+  EXPECT_FALSE(vouched());
+  session.on_reply(won);
+  EXPECT_EQ(session.vouched_at(), sent);
 }
 
 TEST_F(ArbiterSessionTest, SwapThatLostEndsWithTheWinnersRecord) {

@@ -41,7 +41,8 @@ Canvass::Canvass(Environment& environment, const Settings& settings, const Clock
       session_(session),
       latest_seen_(decode_record(environment.kept_record())),
       is_hearsay_(!is_first_hand(environment.kept_record())),
-      had_spare_(tells_of_spare(environment.kept_record())) {}
+      had_spare_(tells_of_spare(environment.kept_record())),
+      is_newcomer_(is_newcomers(environment.kept_record())) {}
 
 void Canvass::meet(const Record& record, bool is_in_use) {
   // Otherwise its introduction could replace a notice of a later state, from its last life.
@@ -55,7 +56,8 @@ void Canvass::meet(const Record& record, bool is_in_use) {
     had_spare_ &= session_ || record == latest_seen_;
     latest_seen_ = record;
     is_hearsay_ = !has_seen_record_in_use_;
-    environment_.keep_record(encode_kept_record(record, is_hearsay_, had_spare_));
+    is_newcomer_ &= is_hearsay_;
+    keep_record();
   }
   stands_by_for_ =
       stands_by ? std::optional(Era(record.lineage, record.restoration)) : std::nullopt;
@@ -65,7 +67,17 @@ void Canvass::meet(const Record& record, bool is_in_use) {
 
 void Canvass::note_spare(bool has_warm_spare) {
   if (session_ && latest_seen_ && std::exchange(had_spare_, has_warm_spare) != has_warm_spare)
-    environment_.keep_record(encode_kept_record(*latest_seen_, is_hearsay_, had_spare_));
+    keep_record();
+}
+
+void Canvass::note_feed() {
+  if (std::exchange(is_newcomer_, false)) keep_record();
+}
+
+void Canvass::keep_record() {
+  if (!latest_seen_) return;
+  environment_.keep_record(
+      encode_kept_record(*latest_seen_, is_hearsay_, had_spare_, is_newcomer_));
 }
 
 void Canvass::remember(const Member& member) {
@@ -81,11 +93,13 @@ void Canvass::advance() {
     rounds_.clear();
     doubted_since_.reset();
     yielded_under_.reset();
+    watch_.forget();
     return note_in_touch(now);  // a spare has nothing that could be stale
   }
   note_in_touch(session_->vouched_at());
   if (yields_to_disk()) yielded_under_ = session_->record();
   inspect_members();
+  watch_members();
   while (!rounds_.empty() && rounds_.front().asked_at + kForgetAfter < now) rounds_.pop_front();
   const bool is_held_back = session_->is_held_back();
   const bool arbiter_is_back = !std::exchange(was_held_back_, is_held_back) && is_held_back;
@@ -143,6 +157,7 @@ void Canvass::note_term_of_write(const std::string& term) {
   for (Inspection& each : inspections_) {
     if (is_new) each.due_at = clocks_.now;
   }
+  watch_.on_write_answered();
   if (!is_new || !has_partner() || has_found_nobody()) return;
   doubted_since_ = clocks_.now;
   session_->doubt_answers(true);
@@ -160,6 +175,12 @@ void Canvass::inspect_members() {
   ask_member(ArbiterRequest::Kind::kInspect, due - inspections_.begin());
   *due = {last_request_id_, clocks_.now, clocks_.now + kInspectEvery, due->retry_after};
   may_inspect_at_ = clocks_.now + kInspectionTakes;
+}
+
+void Canvass::watch_members() {
+  if (!has_partner()) return watch_.forget();
+  watch_.advance(addresses_, /*is_inspecting=*/clocks_.now < may_inspect_at_, in_touch_at_);
+  if (watch_.wants_write()) session_->touch_now();
 }
 
 void Canvass::ask_member(ArbiterRequest::Kind kind, size_t member) {
@@ -198,6 +219,7 @@ Canvass::Round* Canvass::answer_in_round(uint64_t id) {
 bool Canvass::on_reply(const ArbiterReply& reply) {
   addresses_ = reply.members;
   members_ = reply.cluster_size == SIZE_MAX ? addresses_ : reply.cluster_size;
+  if (watch_.on_reply(reply)) return true;
   const bool succeeded = reply.outcome != ArbiterReply::Outcome::kUnknown;
   if (succeeded && term_ != reply.term) term_differed_at_ = clocks_.now;
   if (succeeded && (std::exchange(term_, reply.term) != reply.term || reply.term_may_recur))

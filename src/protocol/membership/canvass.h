@@ -20,6 +20,7 @@
 #include "protocol/environment/settings.h"
 #include "protocol/membership/arbiter_session.h"
 #include "protocol/membership/member_lives.h"
+#include "protocol/membership/member_watch.h"
 
 namespace abreast::replica {
 
@@ -33,9 +34,11 @@ class Canvass {
   // no replica is seen to use this.
   void meet(const Record& record, bool is_in_use = true);
   const std::optional<Record>& latest_seen() const { return latest_seen_; }
-  bool is_hearsay() const { return is_hearsay_; }  // see Testimony
-  bool had_spare() const { return had_spare_; }    // likewise
+  bool is_hearsay() const { return is_hearsay_; }    // see Testimony
+  bool had_spare() const { return had_spare_; }      // likewise
+  bool is_newcomer() const { return is_newcomer_; }  // likewise
   void note_spare(bool has_warm_spare);
+  void note_feed();  // to this machine, so the service runs
   const std::vector<std::string>& acquaintances() const { return acquaintances_; }
 
   // The other replica had not gone on alone by then.
@@ -52,6 +55,8 @@ class Canvass {
   bool on_reply(const ArbiterReply& reply);
   void on_testimony(uint64_t id, const std::optional<Testimony>& testimony);
 
+  // If the other replica were lost now, this one might have to wait for it.
+  bool may_have_missed_restart() const { return watch_.may_have_missed_restart(); }
   // The other replica is silent. And another has served, or too few members answer to make up for
   // those that may have forgotten.
   bool lacks_proof() const;
@@ -101,6 +106,7 @@ class Canvass {
     Duration retry_after{};  // doubles with each failure in a row
   };
 
+  void keep_record();
   void remember(const Member& member);
   void note_in_touch(Time at) { in_touch_at_ = std::max(in_touch_at_, std::min(at, clocks_.now)); }
   void note_term_of_write(const std::string& term);
@@ -109,6 +115,7 @@ class Canvass {
   bool has_partner() const;
   void post(const Testimony& notice);
   void inspect_members();
+  void watch_members();
   void ask_member(ArbiterRequest::Kind kind, size_t member);
   void ask_everybody();
   void heed(const ArbiterReply& recall, Round& round);
@@ -134,6 +141,7 @@ class Canvass {
   std::optional<Record> latest_seen_;
   bool is_hearsay_;
   bool had_spare_;
+  bool is_newcomer_;
   bool has_seen_record_in_use_ = false;  // this process has, so it has forgotten nothing since
   std::optional<Record> yielded_under_;
   size_t addresses_ = 1;  // at which members can be asked
@@ -142,6 +150,7 @@ class Canvass {
   std::vector<Inspection> inspections_;  // the last of each member
   Time may_inspect_at_{};
   MemberLives lives_;
+  MemberWatch watch_{environment_, clocks_, last_request_id_, settings_.touch_interval};
   Time in_touch_at_ = Time::min();
   Time announced_at_ = Time::min();
   Time members_vouched_at_ = Time::min();

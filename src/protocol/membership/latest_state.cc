@@ -26,8 +26,7 @@ void LatestState::hear(const Testimony& testimony) {
 void LatestState::read_notice(std::string_view text) {
   const std::optional<SavedNotice> saved = decode_saved_notice(text);
   if (saved && saved->machine == machine_ && saved->lineage == record_.lineage &&
-      std::pair(end_of(saved->position, saved->logged_batch), saved->is_outrun) >=
-          std::pair(end_of(told_.position, told_.logged_batch), told_.is_outrun))
+      end_of(saved->position, saved->logged_batch) >= end_of(told_.position, told_.logged_batch))
     told_ = *saved;
   if (const std::optional<Testimony> notice = decode_testimony(text)) hear_of(notice->record);
 }
@@ -48,10 +47,6 @@ std::optional<std::string> LatestState::flaw_of(const StoredState& state) const 
     return "has lost checkpoints, as if it had been put back to an older copy.";
   if (end_of(state.checkpoint, state.logged_batch) < end_of(told.position, told.logged_batch))
     return "has lost the end of its input log, as if it had been put back to an older copy.";
-  const bool is_seen_whole =
-      told.position <= state.seen_synced && state.seen_synced <= state.checkpoint;
-  if (told.is_outrun && record_.counts_only(machine_) && !is_seen_whole)
-    return "may lack its last answers, since etcd was too slow to note those.";
   return std::nullopt;
 }
 

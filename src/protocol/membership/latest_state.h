@@ -17,7 +17,6 @@ struct StoredState {
   store::Position checkpoint;
   uint64_t logged_batch = 0;  // the last in the input log that leads on from that, or 0
   bool is_archive = false;
-  store::Position seen_synced{};  // the last checkpoint that the asking process itself wrote there
 };
 
 class LatestState {

@@ -36,15 +36,6 @@ TEST_F(LatestStateTest, TheNoticeOfAnEarlierReleaseIsHeeded) {
   EXPECT_EQ(flaw_of({"a", {0, 2, 10}}, notice), "");
 }
 
-TEST_F(LatestStateTest, ASoleDiskThatOutranItsNoticesNeedsTheProcessThatWroteIt) {
-  const std::string notice = encode_saved_notice({"a", 1, {0, 2, 10}, 0, /*is_outrun=*/true});
-  EXPECT_THAT(flaw_of({"a", {0, 2, 30}}, notice), HasSubstr("too slow"));
-  EXPECT_THAT(flaw_of({"a", {0, 2, 30}, 0, false, {0, 2, 31}}, notice), HasSubstr("too slow"));
-  EXPECT_EQ(flaw_of({"a", {0, 2, 30}, 0, false, {0, 2, 30}}, notice), "");
-  record_.disks.push_back({"b", "b"});
-  EXPECT_EQ(flaw_of({"a", {0, 2, 30}}, notice), "");
-}
-
 TEST_F(LatestStateTest, OnlyARevivalTakesAnotherMachinesDisk) {
   EXPECT_THAT(flaw_of({"b", {0, 2, 20}}, notice_), HasSubstr("another machine's"));
   ++record_.restoration;

@@ -97,10 +97,12 @@ std::string encode_record(const Record& record) { return json_text(nlohmann::jso
 
 std::optional<Record> decode_record(std::string_view text) { return parse_json<Record>(text); }
 
-std::string encode_kept_record(const Record& record, bool is_hearsay, bool had_spare) {
+std::string encode_kept_record(const Record& record, bool is_hearsay, bool had_spare,
+                               bool is_newcomer) {
   nlohmann::json json = record;
   if (is_hearsay) json["hearsay"] = true;
   if (had_spare) json["had_spare"] = true;
+  if (is_newcomer) json["newcomer"] = true;
   return json_text(json);
 }
 
@@ -110,6 +112,10 @@ bool is_first_hand(std::string_view kept) {
 
 bool tells_of_spare(std::string_view kept) {
   return decode_record(kept) && nlohmann::json::parse(kept).contains("had_spare");
+}
+
+bool is_newcomers(std::string_view kept) {
+  return !decode_record(kept) || nlohmann::json::parse(kept).contains("newcomer");
 }
 
 }  // namespace abreast::replica

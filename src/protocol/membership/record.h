@@ -105,8 +105,10 @@ struct RestartOrder {
 std::string encode_record(const Record& record);
 std::optional<Record> decode_record(std::string_view text);
 // For a machine's own disk: see Testimony for the flags. decode_record() reads these too.
-std::string encode_kept_record(const Record& record, bool is_hearsay, bool had_spare = false);
+std::string encode_kept_record(const Record& record, bool is_hearsay, bool had_spare,
+                               bool is_newcomer);
 bool is_first_hand(std::string_view kept);
 bool tells_of_spare(std::string_view kept);
+bool is_newcomers(std::string_view kept);
 
 }  // namespace abreast::replica

@@ -20,6 +20,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   if (json.contains("versions")) testimony.versions = json.at("versions").get<Versions>();
   testimony.is_undecided = json.value("undecided", false);
   testimony.is_hearsay = json.value("hearsay", false);
+  testimony.is_newcomer = json.value("newcomer", false);
   testimony.had_spare = json.value("had_spare", false);
   testimony.makes_way = json.value("makes_way", false);
   if (json.contains("cannot_revive"))
@@ -56,6 +57,7 @@ std::string encode_testimony(const Testimony& testimony) {
   if (testimony.answers) json["answers"] = true;
   if (testimony.is_undecided) json["undecided"] = true;
   if (testimony.is_hearsay) json["hearsay"] = true;
+  if (testimony.is_newcomer) json["newcomer"] = true;
   if (testimony.had_spare) json["had_spare"] = true;
   if (testimony.makes_way) json["makes_way"] = true;
   if (testimony.cannot_revive) json["cannot_revive"] = *testimony.cannot_revive;
@@ -77,7 +79,6 @@ void from_json(const nlohmann::json& json, SavedNotice& notice) {
   json.at("lineage").get_to(notice.lineage);
   json.at("position").get_to(notice.position);
   notice.logged_batch = json.value("logged", uint64_t{0});
-  notice.is_outrun = json.value("outrun", false);
   notice.unix_ms = json.value("unix_ms", int64_t{0});
 }
 
@@ -92,7 +93,6 @@ std::string encode_saved_notice(const SavedNotice& notice, uint64_t incarnation,
                          {"lineage", notice.lineage},
                          {"position", notice.position}};
   if (notice.logged_batch != 0) json["logged"] = notice.logged_batch;
-  if (notice.is_outrun) json["outrun"] = true;
   if (notice.unix_ms != 0) json["unix_ms"] = notice.unix_ms;
   return json_text(json);
 }

@@ -20,6 +20,8 @@ struct Testimony {
   std::optional<Record> latest_seen;       // by a machine that has no state
   // It has only read that since the service went down, so it may have forgotten a later one.
   bool is_hearsay = false;
+  // Nor has it seen the service run since its disk was empty, so it may have forgotten anything.
+  bool is_newcomer = false;
   bool had_spare = false;       // it was a replica under that record, and the pair had a warm spare
   std::optional<Record> found;  // in a notice: what the arbiter held in place of `record`
   bool would_claim = false;     // it stands by, and a spare may summon it
@@ -51,7 +53,6 @@ struct SavedNotice {
   uint64_t lineage = 0;
   store::Position position;   // of the checkpoint that its disk had synced
   uint64_t logged_batch = 0;  // likewise the last of its input log, if that led on from there
-  bool is_outrun = false;     // later answers may have left that no notice covers
   int64_t unix_ms = 0;        // when it was sent, if that is known
 };
 

@@ -104,9 +104,10 @@ Obstacle Backup::own_obstacle() const {
   if (keeps_drift_ &&
       replica_.environment.stale_image_bytes() > tuning::kStaleBytesThatStallTakeover)
     return Obstacle::kTwinHasDrifted;
-  return replica_.session->is_unreliable(replica_.settings.touch_interval)
-             ? Obstacle::kBackupWithoutArbiter
-             : Obstacle::kNone;
+  if (replica_.session->is_unreliable(replica_.settings.touch_interval) ||
+      replica_.canvass.may_have_missed_restart())
+    return Obstacle::kBackupWithoutArbiter;
+  return Obstacle::kNone;
 }
 
 Obstacle Backup::obstacle() const {

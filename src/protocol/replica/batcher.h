@@ -48,6 +48,8 @@ class Batcher {
   // When the guests next need a batch, if only to learn the time.
   Time next_tick() const;
   Time issued_at() const { return issued_at_; }
+  // Its guest has been brought the time by others, and no later batch may take that back.
+  void catch_up_with_clock() { issued_at_ = clocks_.now; }
   Time last_packet_at() const { return last_packet_at_; }
   uint64_t packets() const { return packets_; }  // so far, but for repeats
   // How long the latest had lain unread.

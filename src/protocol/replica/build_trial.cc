@@ -12,6 +12,14 @@ constexpr size_t kMaxRequestsTried = 64;
 // A server may listen before it loads its data. But clients wait for one that is never idle.
 constexpr Duration kLongestWaitForIdleness = 1s;
 constexpr int kIdlenessGetsOneIn = 4;  // parts of the time that is allowed
+// After a stall, a client gets an answer, then the ACK that has waited for its fresh timestamp, and
+// only then can send what it has queued, which has an answer too. Each waits its turn at the pace.
+constexpr double kFramesToRecoverClient = 3;
+// For the trial and then those frames. The rest of 2 s is for a rollback, for the backlog that
+// grows meanwhile, and for the guests to read that. But a large service's sound deploy needs the
+// second.
+constexpr Duration kLongestWithBacklog = 1200ms;
+constexpr Duration kLeastTimeWithBacklog = 500ms;
 // Of real time, for which clients wait.
 constexpr Duration kLongestRehearsal = 1s;
 constexpr Duration kLongestControl = 500ms;
@@ -33,13 +41,15 @@ std::optional<Buffer> with_no_batches_ahead(Bytes record) {
 
 BuildTrial::BuildTrial(Environment& environment, const Clocks& clocks, ServiceClock& service_clock,
                        const DeployOrder& order, uint64_t batch, const InputQueue& waiting,
-                       const lockstep::Rewriter& rewriter, wire::Ipv4Address service)
+                       double frames_per_second, const lockstep::Rewriter& rewriter,
+                       wire::Ipv4Address service)
     : environment_(environment),
       clocks_(clocks),
       service_clock_(service_clock),
       order_(order),
       batch_(batch),
       waiting_(waiting),
+      frames_per_second_(frames_per_second),
       rewriter_(rewriter),
       service_(service) {
   environment_.guard_cut(0, 0, 0);
@@ -97,12 +107,26 @@ std::vector<Buffer> BuildTrial::copy_waiting_requests() const {
   return records;
 }
 
-Time BuildTrial::advance() {
-  if (order_.rehearsed_signal == 0 && step_ < Step::kRollingBack && clocks_.now >= ends_at_) {
-    give_up(fmt::format("The {} within {} ms.",
-                        runs_old() ? "old build did not end" : "new build was not ready",
-                        order_.allowed_ms));
+// A client waits for the trial, and then for the backlog, which has about one entry for each
+// connection.
+void BuildTrial::keep_time() {
+  const char* what = runs_old() ? "old build did not end" : "new build was not ready";
+  if (clocks_.now >= ends_at_)
+    return give_up(fmt::format("The {} within {} ms.", what, order_.allowed_ms));
+  const Duration lasted = clocks_.now - began_at_;
+  const std::chrono::duration<double> drain(kFramesToRecoverClient * waiting_.entries().size() /
+                                            frames_per_second_);
+  if (order_.heeds_backlog && step_ < Step::kServing && lasted >= kLeastTimeWithBacklog &&
+      lasted + drain >= kLongestWithBacklog) {
+    give_up(fmt::format(
+        "The {} within {} ms, and any longer could keep so many clients waiting for over 2 s. To "
+        "let them wait, give `--timeout`.",
+        what, lasted / 1ms));
   }
+}
+
+Time BuildTrial::advance() {
+  if (order_.rehearsed_signal == 0 && step_ < Step::kRollingBack) keep_time();
   if (step_ == Step::kPassing || step_ == Step::kRollingBack) on_work(environment_.trial_work());
   if (runs_new() && !failure_.empty()) roll_back();
   if (!consumed_) return Time::max();

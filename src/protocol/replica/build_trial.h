@@ -25,6 +25,7 @@ struct DeployOrder {
   bool may_lose = false;         // the server's connections and its memory
   bool drops_store = false;      // the new build gets nothing that the old one has stored
   uint8_t rehearsed_signal = 0;  // if any, nothing is deployed
+  bool heeds_backlog = false;    // less time is allowed if clients would wait for over 2 s
 };
 
 // What a deploy would cost, if an operator confirmed it.
@@ -46,10 +47,12 @@ class BuildTrial {
     kGuestLost,  // there is no way back on this machine
   };
 
-  // All must outlive it. `batch` is the checkpoint's.
+  // All must outlive it. `batch` is the checkpoint's. The answers to what is `waiting` will leave
+  // at `frames_per_second`.
   BuildTrial(Environment& environment, const Clocks& clocks, ServiceClock& service_clock,
              const DeployOrder& order, uint64_t batch, const InputQueue& waiting,
-             const lockstep::Rewriter& rewriter, wire::Ipv4Address service);
+             double frames_per_second, const lockstep::Rewriter& rewriter,
+             wire::Ipv4Address service);
 
   // Says when to call again at the latest.
   Time advance();
@@ -73,6 +76,7 @@ class BuildTrial {
   void issue(uint8_t flags, std::optional<wire::Order> order = std::nullopt,
              const std::vector<Buffer>& packets = {});
   std::vector<Buffer> copy_waiting_requests() const;
+  void keep_time();
   void begin_rehearsal(Rehearsal& rehearsal, Duration allowed);
   Time rehearse();
   void judge_rehearsal();
@@ -91,9 +95,11 @@ class BuildTrial {
   const DeployOrder& order_;
   const uint64_t batch_;
   const InputQueue& waiting_;
+  const double frames_per_second_;
   const lockstep::Rewriter& rewriter_;
   const wire::Ipv4Address service_;
-  Time ends_at_ = clocks_.now + order_.allowed_ms * 1ms;
+  const Time began_at_ = clocks_.now;
+  Time ends_at_ = began_at_ + order_.allowed_ms * 1ms;
   Step step_ = Step::kEnding;
   int64_t stamp_ns_ = service_clock_.stamp(clocks_.now);  // of the latest batch
   Time serves_until_{};

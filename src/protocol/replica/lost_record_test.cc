@@ -68,6 +68,15 @@ class LostRecordTest : public support::PairFixture {
   }
 };
 
+TEST_F(LostRecordTest, PrimaryRestoresTheRecordThoughItsBackupHasRebooted) {
+  const std::string kept = b().kept_record();
+  pair.arbiter = {};
+  boot_with(kept, 'B');
+  pair.run(4s);
+  const bool is_restored = is_restored_from(a());
+  support::known_bug(1104, [&] { EXPECT_TRUE(is_restored); });
+}
+
 TEST_F(LostRecordTest, PrimaryRepairsNoArbiterThatItsBackupDoesNotShare) {
   const ScriptedArbiter snapshot = pair.arbiter;
   pair.run(1s);
@@ -448,6 +457,66 @@ TEST_F(RestartedMembersTest, BackupTakesOverIfMostStayedUpHoweverLongTheGap) {
   EXPECT_TRUE(serves_within('B', 2s));
 }
 
+// Bug 1140. The restart falls between two writes, and the backup dies before the next.
+TEST_F(RestartedMembersTest, PairThatSaysProtectedJustAfterAQuickRestartOutlivesItsBackup) {
+  pair.run(3s);
+  const int64_t writes = pair.arbiter.tallies["A"];
+  ASSERT_TRUE(pair.run_until([&] { return pair.arbiter.tallies["A"] > writes; }));
+  a().arbiter_cut = b().arbiter_cut = true;
+  pair.run(400ms);
+  pair.arbiter.term = "after a restart";
+  pair.arbiter.lives.fill(MemberLife{"later"});
+  a().arbiter_cut = b().arbiter_cut = false;
+  ASSERT_TRUE(pair.run_until([&] { return a().status().is_protected; }));
+  pair.kill('B');
+  pair.run(1s);
+  const bool serves = serves_within('A', 1s);
+  support::known_bug(1140, [&] { EXPECT_TRUE(serves); });
+}
+
+// They write to the arbiter as seldom as a fleet's replicas do.
+class SeldomWritersTest : public LostRecordTest {
+ protected:
+  SeldomWritersTest() : LostRecordTest({.touch_interval = 2s}) {}
+
+  bool says_protected() { return a().status().is_protected || b().status().is_protected; }
+
+  // Bug 1050. No write of the survivor's falls into the outage.
+  void outlives_the_other_after_a_quick_restart(char survivor) {
+    ScriptedEnvironment& machine = pair.machine(survivor);
+    pair.run(3s);
+    const int64_t writes = pair.arbiter.tallies[std::string(1, survivor)];
+    ASSERT_TRUE(pair.run_until(
+        [&] { return pair.arbiter.tallies[std::string(1, survivor)] > writes; }, 3s));
+    machine.arbiter_cut = true;
+    pair.run(400ms);
+    EXPECT_FALSE(says_protected());
+    pair.arbiter.term = "after a restart";
+    pair.arbiter.lives.fill(MemberLife{"later"});
+    machine.arbiter_cut = false;
+    ASSERT_TRUE(pair.run_until([&] { return says_protected(); }, 500ms));
+    pair.kill(survivor == 'A' ? 'B' : 'A');
+    pair.run(1s);
+    EXPECT_EQ(ask("again"), "again");
+  }
+};
+
+TEST_F(SeldomWritersTest, PrimaryThatSaysProtectedAfterAQuickRestartOutlivesItsBackup) {
+  outlives_the_other_after_a_quick_restart('A');
+}
+
+TEST_F(SeldomWritersTest, BackupThatSaysProtectedAfterAQuickRestartOutlivesItsPrimary) {
+  outlives_the_other_after_a_quick_restart('B');
+}
+
+TEST_F(SeldomWritersTest, OneLostMemberCostsNeitherProtectionNorFurtherWrites) {
+  pair.run(1s);
+  pair.arbiter.lacks_member = true;
+  const int64_t version = pair.arbiter.version;
+  EXPECT_FALSE(pair.run_until([&] { return !a().status().is_protected; }, 10s));
+  EXPECT_LE(pair.arbiter.version, version + 10);
+}
+
 // All that a replica can ask is one member.
 class BalancerTest : public LostRecordTest {
  protected:
@@ -753,6 +822,20 @@ TEST_F(MissedStandbyTest, PrimaryThatDroppedItsBackupRestoresAWipedRecord) {
 TEST_F(MissedStandbyTest, PrimaryThatDroppedItsBackupRestoresARecordThatWasRolledBack) {
   put_out_unawares(b(), /*wipes=*/false);
   expect_only_winner_restores(a(), b());
+}
+
+TEST_F(MissedStandbyTest, AlsoIfTheLoserHasReadThatRecordOnlyAfterTheLoss) {
+  leave_behind(a());
+  const ScriptedArbiter with_standby = std::exchange(pair.arbiter, {});
+  pair.run(2s);
+  b().frozen = true;
+  a().frozen = false;
+  pair.run(2s);
+  pair.arbiter = with_standby;
+  pair.run(2s);
+  b().frozen = false;
+  pair.run(2s);
+  expect_only_winner_restores(b(), a());
 }
 
 TEST_F(MissedStandbyTest, LoserKeepsItsPromiseThoughTheArbiterShowsThatRecordAgain) {

@@ -131,7 +131,7 @@ void OwnDisk::set_awaited(bool is_awaited) {
 void OwnDisk::advance() {
   if (!settings_.stores) return;
   const store::Status& status = environment_.store_status();
-  if (status.saved_ticket >= first_ticket_) last_synced_ = saved_.position = status.saved;
+  if (status.saved_ticket >= first_ticket_) saved_.position = status.saved;
   if (saved_.position.batch != 0) tries_to_load_ = 0;
   if (settings_.logs_input) watch_log();
   while (!unsaved_.empty() && unsaved_.front().first <= status.saved_ticket) unsaved_.pop_front();

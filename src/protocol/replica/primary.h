@@ -166,7 +166,8 @@ class Primary : public Role {
   // checkpoint replaces that. One that dials, or takes very long, may be waiting for its output to
   // leave.
   bool keeps_way_back() const {
-    return !has_listened_ && first_epoch_ != 0 && replica_.clocks.now < way_back_ends_at_;
+    return !has_listened_ && !has_dialled_ && first_epoch_ != 0 &&
+           replica_.clocks.awake < way_back_ends_at_;
   }
   bool serving() const { return replica_.egress.may_release() && started() && has_listened_; }
 
@@ -251,8 +252,9 @@ class Primary : public Role {
   const uint64_t first_batch_;
   bool founding_;
   bool has_listened_;
+  bool has_dialled_ = false;  // or sent a datagram, before it listened
   static constexpr Duration kServerListensWithin = 20s;
-  Time way_back_ends_at_ = replica_.clocks.now + kServerListensWithin;
+  Time way_back_ends_at_ = replica_.clocks.awake + kServerListensWithin;
   bool knows_table_;  // or the guest has been asked to report every connection
   wire::FileAnswer file_answer_;
   bool has_new_answer_ = false;  // which no batch has had yet

@@ -127,9 +127,12 @@ void Primary::begin_trial() {
       deploy_.order.rehearsed_signal != 0
           ? "Clients wait while a signal is rehearsed. The server will be rolled back."
           : "Clients wait while the old build ends and the new one starts.");
+  double pace = replica_.pacer.unhindered_frames_per_second();
+  if (const size_t most = replica_.settings.max_frames_per_s)
+    pace = std::min(pace, static_cast<double>(most));
   deploy_.trial = std::make_unique<BuildTrial>(
       replica_.environment, replica_.clocks, replica_.service_clock, deploy_.order, deploy_.batch,
-      replica_.input_queue, guest_.rewriter(), replica_.settings.service_address);
+      replica_.input_queue, pace, guest_.rewriter(), replica_.settings.service_address);
 }
 
 Time Primary::keep_trial() {
@@ -146,6 +149,7 @@ Time Primary::keep_trial() {
   } else {
     deploy_.output = std::exchange(deploy_.trial, nullptr)->take_output();
     deploy_.stage = Stage::kCopying;
+    batcher_.catch_up_with_clock();
     replica_.environment.log("The new build is ready, and is being checkpointed.");
     note_deploy(replica_.history, deploy_.order.release, unix_ms(replica_.environment));
     replica_.outflow.gate().cover(deploy_.batch + 1);

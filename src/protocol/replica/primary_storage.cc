@@ -169,7 +169,8 @@ Time Primary::next_save() const {
 bool Primary::saves_alone() const {
   return replica_.settings.stores && !has_cut() && started() && !keeps_way_back() &&
          replica_.clocks.now >= may_save_at_ &&
-         (has_listened_ || !replica_.outflow.gate().empty() || last_cut_.batch != 0);
+         (has_listened_ || has_dialled_ || !replica_.outflow.gate().empty() ||
+          last_cut_.batch != 0);
 }
 
 // Says when to call again at the latest.

@@ -55,6 +55,7 @@ void Recovery::on_record(const Record& record, const ArbiterReply& reply, bool h
     witnesses_.clear();
     new_names_.clear();
     spares_.clear();
+    a_spare_remembers_ = false;
   }
   has_notices_ |= has_notices;
   for (const std::string& text : reply.notices) {
@@ -88,6 +89,9 @@ void Recovery::on_testimony(const Testimony& testimony) {
   latest_.value().hear(testimony);
   if (const auto spare = spares_.find(testimony.witness.address); spare != spares_.end())
     spare->second.has_answered = true;
+  a_spare_remembers_ |= !record_->claimants().contains(testimony.witness.name) &&
+                        testimony.latest_seen == record_ && !testimony.is_newcomer &&
+                        !testimony.is_undecided;
   for (const auto& [name, address] : others()) {
     if (name == testimony.witness.name) {
       witnesses_[name] = {clocks_.now, testimony};
@@ -100,6 +104,7 @@ void Recovery::on_testimony(const Testimony& testimony) {
 
 void Recovery::testify(Testimony& testimony) const {
   testimony.is_hearsay = replica_.canvass.is_hearsay();
+  testimony.is_newcomer = replica_.canvass.is_newcomer();
   testimony.had_spare = replica_.canvass.had_spare();
   if (!replica_.settings.stores || (found_ && found_->condition == Condition::kEmpty)) {
     testimony.cannot_revive = 0;
@@ -164,8 +169,7 @@ bool Recovery::has_checkpoint() const {
 }
 
 StoredState Recovery::stored_state() const {
-  return {service().machine, found_.value().mark.position, logged_batch_, service().is_archive,
-          replica_.disk.last_synced()};
+  return {service().machine, found_.value().mark.position, logged_batch_, service().is_archive};
 }
 
 void Recovery::watch_load() {
@@ -320,6 +324,25 @@ std::optional<std::string> Recovery::reason_to_wait() const {
   return std::nullopt;
 }
 
+// The disk was written for long after the arbiter's last notice of it, so that was away, or has
+// forgotten something.
+bool Recovery::arbiter_lacks_last_moments() const {
+  return latest_.value().unnoted_for(found_.value().mark.unix_ns) >
+             kTouchesForgotten * replica_.settings.touch_interval &&
+         !is_revival() && !has_waited_enough();
+}
+
+// By the replicas' kept records, since the arbiter may have forgotten the spare too. A record that
+// names a third machine is about to give the spare a place, and that machine has been heard.
+bool Recovery::pair_had_spare() const {
+  const Record& record = record_.value();
+  if (!record.backup || record.claimants().size() > 2) return false;
+  return (replica_.canvass.had_spare() && replica_.canvass.latest_seen() == record) ||
+         std::ranges::any_of(witnesses_, [&](const auto& each) {
+           return each.second.testimony.had_spare && each.second.testimony.latest_seen == record;
+         });
+}
+
 // A spare, or a member of the arbiter, may remember a later record. One that is silent is done
 // without if each other machine shows by its disk that it has not gone on. But a replica whose disk
 // has failed can go on with the spare's, so that takes an arbiter which has plainly forgotten
@@ -331,9 +354,7 @@ std::optional<std::string> Recovery::reason_to_wait_for_bystanders() const {
     if (clocks_.now < spare.answers_by)
       return "The service is down. Asking the spares whether they know of a later record.";
     if (!spare.stood_by_lately) continue;
-    if (latest_.value().unnoted_for(found_.value().mark.unix_ns) >
-            kTouchesForgotten * replica_.settings.touch_interval &&
-        !is_revival() && !has_waited_enough()) {
+    if (arbiter_lacks_last_moments()) {
       return fmt::format(
           "The service is down. etcd lacks its last moments, and the spare {0}, which is silent, "
           "may have a later state. Start {0}. Failing that, stop the other replica's machine, and "
@@ -342,6 +363,12 @@ std::optional<std::string> Recovery::reason_to_wait_for_bystanders() const {
     }
     silent = fmt::format("the spare {0}, which is silent, may know that it went on. Start {0}",
                          spare.name);
+  }
+  if (arbiter_lacks_last_moments() && pair_had_spare() && !a_spare_remembers_) {
+    return "The service is down. etcd lacks its last moments, and the pair's spare, which is "
+           "silent or has lost its disk, may have had a later state. Start the spare. "
+           "Failing that, stop the other replica's machine, and `abreast restore-record --revive` "
+           "serves without both.";
   }
   if (!members_.has_heard_enough(clocks_.now)) {
     if (!members_.rest_are_silent(clocks_.now))

@@ -94,6 +94,8 @@ class Recovery {
   bool has_waited_enough() const;
   std::optional<std::string> own_flaw() const;
   std::optional<std::string> reason_to_wait() const;
+  bool arbiter_lacks_last_moments() const;
+  bool pair_had_spare() const;
   std::optional<std::string> reason_to_wait_for_bystanders() const;
   Record claimed() const;
   bool is_restart_ordered() const;
@@ -124,6 +126,7 @@ class Recovery {
   MemberPoll members_;
   Time asked_at_ = Time::min();
   std::map<std::string, IntroducedSpare> spares_;  // by their addresses
+  bool a_spare_remembers_ = false;                 // no later record, and has not lost its disk
 
   std::optional<uint64_t> opened_lineage_;
   Time opened_at_{};  // by the awake clock

@@ -94,7 +94,9 @@ void Rehearsal::on_output(const wire::Segment& segment) {
   if (visit_ == Visit::kDue || visit_ == Visit::kOver || segment.destination != kClient ||
       segment.destination_port != kClientsPort)
     return;
-  has_dropped_client_ |= segment.has(wire::kFin | wire::kRst);
+  // A server may hang up once it has had its say.
+  has_greeted_client_ |= !segment.payload.empty();
+  has_dropped_client_ |= !has_greeted_client_ && segment.has(wire::kFin | wire::kRst);
   if (visit_ != Visit::kDialled || !segment.has(wire::kSyn)) return;
   visit_ = Visit::kAnswered;
   servers_next_ = segment.sequence + 1;
@@ -111,7 +113,8 @@ std::string Rehearsal::harm_beyond(const Rehearsal* control) const {
   if (is_deaf_ && (control == nullptr || !control->is_deaf_))
     return "The signal would leave the server without a listener.";
   if (has_dropped_client_ && (control == nullptr || !control->has_dropped_client_))
-    return "The signal would make the server drop new clients.";
+    return "The signal would make the server drop new clients, as it did one at 192.0.2.1. If that "
+           "is meant, see `--unrehearsed`.";
   return "";
 }
 

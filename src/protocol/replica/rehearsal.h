@@ -71,6 +71,7 @@ class Rehearsal {
   bool has_crashed_ = false;
   bool still_computes_ = false;
   bool is_deaf_ = false;
+  bool has_greeted_client_ = false;
   bool has_dropped_client_ = false;
 };
 

@@ -488,6 +488,7 @@ bool Spare::on_feed_offer(const FeedOffer& offer, uint64_t epoch) {
   unlike_pair_.reset();
   guest_is_overwritten_ = true;
   replica_.other_spare_fed_at = Time::min();
+  replica_.canvass.note_feed();
   call_->stage = Call::Stage::kFed;
   call_->heard_at = replica_.clocks.now;
   replica_.environment.log(fmt::format("Being fed by {}.", source));

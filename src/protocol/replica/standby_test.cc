@@ -137,6 +137,20 @@ TEST_F(StandbyTest, ItRejoinsWithItsGuestIfNoSpareComes) {
   EXPECT_EQ(b().guests_started, 1);
 }
 
+TEST_F(StandbyTest, ALateSummonsStillReachesItWhileItsOwnJoinGetsNowhere) {
+  start(Warmth::kWarm);
+  b().frozen = true;
+  ASSERT_TRUE(comes_to_stand_by("B"));
+  b().frozen = false;
+  b().image_held = true;
+  ASSERT_TRUE(pair.run_until([&] { return b().status().role == "standby"; }));
+  ASSERT_TRUE(b().node().accepts_link());
+  ASSERT_TRUE(pair.run_until([&] { return b().status().role != "standby"; }));
+  pair.run(100ms);
+  ASSERT_TRUE(record().standby);
+  support::known_bug(1150, [&] { EXPECT_TRUE(b().node().accepts_link()); });
+}
+
 TEST_F(StandbyTest, APrimaryThatWasOnlyHeldUpIsPairedWithAgainThoughItsResyncIsSlow) {
   start(Warmth::kWarm);
   a().frozen = true;

@@ -485,6 +485,34 @@ TEST_F(OnOneEthernet, LossyBackupIsDroppedThoughTheGatewayLimitsPings) {
   support::known_bug(9, [&] { expect_primary_to_stay(); });
 }
 
+struct GatewayOnlyForwards : OnOneEthernet {
+  void SetUp() override {
+    OnOneEthernet::SetUp();
+    a().pings_lost_percent = b().pings_lost_percent = 100;
+    a().gateway_forwards = true;
+    a().arbiter_cut = false;
+    ASSERT_EQ(winner_within(5s), "nobody");
+  }
+};
+
+TEST_F(GatewayOnlyForwards, LossyBackupIsDropped) {
+  a().arbiter_cut = true;
+  b().neighbours_ip_lost_percent = 20;
+  cut_link();
+  expect_primary_to_stay();
+}
+
+TEST_F(GatewayOnlyForwards, LossyPrimaryYields) {
+  a().neighbours_ip_lost_percent = 30;
+  cut_link();
+  EXPECT_EQ(winner_within(140ms + kGrace), "B");
+}
+
+TEST_F(GatewayOnlyForwards, SoundPrimaryDropsASilentBackupAtOnce) {
+  cut_link();
+  EXPECT_EQ(winner_within(120ms + kGrace), "A");
+}
+
 TEST_F(OnOneEthernet, PingThatTheLeaseWouldOvertakeIsNotHeldAgainstThePrimary) {
   a().neighbours_ip_lost_percent = 20;
   a().sending_takes = 9ms;

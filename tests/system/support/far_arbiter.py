@@ -20,6 +20,7 @@ class FarArbiter:
 
     def __init__(self, lab, machine, round_trip_s):
         self.round_trip_s = round_trip_s
+        self.loses_answers = lambda: False
         self._inside = lambda: lab.inside(machine)
         rules = ["add table ip far", "add chain ip far out { type nat hook output priority 0; }"]
         for member in (address(each, ARBITER) for each in MEMBERS):
@@ -49,6 +50,8 @@ class FarArbiter:
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 16):
                 time.sleep(self.round_trip_s if is_answer else 0)
+                if is_answer and self.loses_answers():
+                    break
                 target.sendall(data)
         with contextlib.suppress(OSError):
             target.shutdown(socket.SHUT_RDWR)

@@ -36,7 +36,9 @@ class FaultTest(SystemTest):
     def make_clients_ask(self, lab):
         """They forget the service's MAC, and so ask for it."""
         self._keep_clients_asking(lab)
-        flush = lab.run_on("clients", ["ip", "neighbor", "flush", "dev", FRONT])
+        # Only an entry that has a MAC goes. Linux fails the dials that wait behind any other.
+        known = "nud reachable nud stale nud delay nud probe".split()
+        flush = lab.run_on("clients", ["ip", "neighbor", "flush", "dev", FRONT, *known])
         # It gives up after ten rounds if the clients have asked, and been answered, in each.
         if "Flush not complete" not in flush.stdout:
             self.assert_succeeds(flush)
