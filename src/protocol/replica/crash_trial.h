@@ -17,6 +17,7 @@
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/environment.h"
 #include "protocol/lockstep/report.h"
+#include "protocol/replica/messages.h"
 #include "protocol/replica/offenders.h"
 #include "protocol/replica/unsaved_input.h"
 
@@ -30,10 +31,7 @@ enum class Death {
 // It lasts through changes of role.
 class CrashTrial {
  public:
-  struct Timing {
-    int64_t crash_shows_within_ns = 0;  // of the input that causes it
-    int64_t no_input_for_ns = 0;
-  };
+  using Timing = CrashSuspects::Timing;
 
   // Both must outlive it.
   CrashTrial(Platform& platform, const Clocks& clocks) : platform_(platform), clocks_(clocks) {}

@@ -9,11 +9,12 @@
 #include <deque>
 
 #include "protocol/replica/log_entry.h"
+#include "protocol/replica/output_log.h"
 #include "protocol/replica/own_disk.h"
 
 namespace abreast::replica {
 
-class InputLog {
+class InputLog final : public OutputLog {
  public:
   // The first two must outlive it.
   InputLog(StorePort& store, const OwnDisk& disk, bool is_on)
@@ -23,8 +24,8 @@ class InputLog {
 
   // These three tell of the primary's guest, each in the order of its batches.
   void on_input(Bytes batch);
-  // The report `is_fresh` if it takes its stream further. The rest were claimed before.
-  void on_output(uint64_t batch, const lockstep::Report& report, Bytes payload, bool is_fresh);
+  void on_output(uint64_t batch, const lockstep::Report& report, Bytes payload,
+                 bool is_fresh) override;
   // They hold for later batches too, but for the draws. False if they make no sense.
   bool on_facts(const BatchFacts& facts);
 

@@ -26,7 +26,6 @@
 #include "protocol/membership/history.h"
 #include "protocol/membership/obstacle.h"
 #include "protocol/membership/record.h"
-#include "protocol/replica/crash_trial.h"
 #include "protocol/replica/terms.h"
 #include "protocol/wire/file_question.h"
 
@@ -262,8 +261,27 @@ struct GuestLost {};
 // From a primary whose guest may be dying of its input. It replaces any earlier one: see
 // CrashTrial::hand_on().
 struct CrashSuspects {
-  CrashTrial::Timing timing;
+  struct Timing {
+    int64_t crash_shows_within_ns = 0;  // of the input that causes it
+    int64_t no_input_for_ns = 0;
+  };
+
+  Timing timing;
   Bytes turns;
+};
+
+// A client whose input has crashed the server.
+struct Conviction {
+  wire::Ipv4Address client;
+  uint32_t sequence = 0;  // of the reset
+  uint32_t port = 0;
+  uint32_t age_ms = 0;
+  // For CrashTrial::reminders().
+  wire::Ipv4Address service;
+  uint16_t service_port = 0;
+  wire::MacAddress next_hop{};
+  wire::Sequence acknowledged;  // by the client, as far as is known
+  wire::Sequence written_end;   // by the server
 };
 
 // All that it knows of: see Offenders.

@@ -8,23 +8,9 @@
 #include <vector>
 
 #include "protocol/environment/clocks.h"
-#include "protocol/wire/tcp.h"
+#include "protocol/replica/messages.h"
 
 namespace abreast::replica {
-
-// This crosses the link.
-struct Conviction {
-  wire::Ipv4Address client;
-  uint32_t sequence = 0;  // of the reset
-  uint32_t port = 0;
-  uint32_t age_ms = 0;
-  // For CrashTrial::reminders().
-  wire::Ipv4Address service;
-  uint16_t service_port = 0;
-  wire::MacAddress next_hop{};
-  wire::Sequence acknowledged;  // by the client, as far as is known
-  wire::Sequence written_end;   // by the server
-};
 
 class Offenders {
  public:

@@ -24,11 +24,11 @@ struct Kept {
 }  // namespace
 
 Releaser::Releaser(Comparator& comparator, RecentResets& resets, const Clocks& clocks, Mode mode,
-                   InputLog* input_log)
+                   OutputLog* output_log)
     : comparator_(comparator),
       resets_(resets),
       clocks_(clocks),
-      input_log_(input_log),
+      output_log_(output_log),
       mode_(mode) {}
 
 void Releaser::on_input(Bytes batch, Duration waited) {
@@ -72,9 +72,9 @@ void Releaser::take_primarys(lockstep::Report report, Bytes payload) {
   if (phase_ == Phase::kJoining) report.incarnation = 0;
   const uint64_t fresh = comparator_.fresh_segments();
   comparator_.take(kPrimary, report, payload);
-  if (input_log_ != nullptr)
-    input_log_->on_output(primarys_batch_ + 1, report, payload,
-                          comparator_.fresh_segments() != fresh);
+  if (output_log_ != nullptr)
+    output_log_->on_output(primarys_batch_ + 1, report, payload,
+                           comparator_.fresh_segments() != fresh);
 }
 
 void Releaser::match_reset(const lockstep::Report& report, int count) {

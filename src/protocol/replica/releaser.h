@@ -12,8 +12,8 @@
 #include "protocol/egress/rto_recovery.h"
 #include "protocol/environment/clocks.h"
 #include "protocol/flow/report_codec.h"
-#include "protocol/replica/input_log.h"
 #include "protocol/replica/messages.h"
+#include "protocol/replica/output_log.h"
 
 namespace abreast::replica {
 
@@ -21,7 +21,7 @@ class Releaser {
  public:
   // All that it refers to must outlive it. Nothing leaves until the first commit().
   Releaser(lockstep::Comparator& comparator, RecentResets& resets, const Clocks& clocks, Mode mode,
-           InputLog* input_log = nullptr);
+           OutputLog* output_log = nullptr);
 
   // `waited` is how long its packets lay unread at the primary.
   void on_input(Bytes batch, Duration waited);
@@ -70,7 +70,7 @@ class Releaser {
   lockstep::Comparator& comparator_;
   RecentResets& resets_;
   const Clocks& clocks_;
-  InputLog* const input_log_;
+  OutputLog* const output_log_;
   Mode mode_;
   Phase phase_ = Phase::kJoining;
   ReportDecoder decoder_;
