@@ -8,7 +8,7 @@ These causes were inferred from a trace of the controller. No capture was made.
 - Each connection got one window through in each turn. The rest of a busy one's backlog waited unseen, at its client.
 - Up to 150 ms of input waited in the guest's ring. There it neither merged nor took turns, and each cut waited behind it.
 
-**The rule.** A backlog waits only in the [`InputQueue`](../src/protocol/replica/input_queue.h), whose room grows with the connections. Half of the guest's input goes to the connection that has most waiting, and half to the oldest.
+**The rule.** A backlog waits only in the [`InputQueue`](../src/protocol/datapath/input_queue.h), whose room grows with the connections. Half of the guest's input goes to the connection that has most waiting, and half to the oldest.
 
 500,000 requests/s for 7 s, on 40,000 skewed connections, without storage, on 32 cores of an EPYC. These are one or two runs of each, with 0.1 to 4 s of processor time stolen. Every answer was right.
 
@@ -38,4 +38,4 @@ Merged segments at first no longer counted against the room, so one connection's
 | `crowded --churn 500`, for 20 s | 1 | p99 was 15 s. The guest is 85% busy even under a fraction of that load. `solo` was not run. |
 | `jvm-handshakes` | 1 | 173 handshakes a second, and the other connections' median was 33 ms. `solo` gave 222 and 32 ms, and its guest was up to 135 ms behind its batches. So replication is not the cause. Probably a short request waits for the handshakes of earlier batches. No cure was tried. |
 
-**Tests.** [input_queue_test.cc](../src/protocol/replica/input_queue_test.cc), and `ButNotOneThatASurgeKeepsRunningForLongerThanItsTwin` in [controller_test.cc](../src/protocol/flow/controller_test.cc).
+**Tests.** [input_queue_test.cc](../src/protocol/datapath/input_queue_test.cc), and `ButNotOneThatASurgeKeepsRunningForLongerThanItsTwin` in [controller_test.cc](../src/protocol/flow/controller_test.cc).

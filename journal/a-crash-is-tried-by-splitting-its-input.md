@@ -3,7 +3,7 @@
 **The problem.** [The first trial](bug-82-a-servers-own-bug-ends-both-twins.md) gave the last 1,024 senders of payload a checkpoint each, and blamed any death on the turn in which it came.
 Outside testing found eight bugs in it within an hour: 610 to 612 and 614 to 618. It missed culprits, blamed bystanders, and took a fruitless search for proof against the state.
 
-**The design.** [CrashTrial](../src/protocol/replica/crash_trial.h) convicts only on an experiment with its control: the guest died with one sender's input, and then lived without it.
+**The design.** [CrashTrial](../src/protocol/durable/crash_trial.h) convicts only on an experiment with its control: the guest died with one sender's input, and then lived without it.
 
 | question | chosen | and not |
 |---|---|---|

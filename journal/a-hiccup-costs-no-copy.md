@@ -29,5 +29,5 @@ So this choice gave up rule 11's 200 ms too, though the table above holds that o
 
 **What is left.** A longer pause still costs the place, unless it is a backup's whose kernel answers. [Any limit has that line somewhere](what-two-machines-cannot-decide.md).
 
-**Tests.** `BackupKeepsItsPlaceThroughAFirstPauseOfItsWholeMachine` and `AndSoDoesEitherReplicaWheneverThatBegins` in [triage_test.cc](../src/protocol/replica/triage_test.cc).
+**Tests.** `BackupKeepsItsPlaceThroughAFirstPauseOfItsWholeMachine` and `AndSoDoesEitherReplicaWheneverThatBegins` in [triage_test.cc](../src/protocol/roles/triage_test.cc).
 The simulator has the planted bug `hiccup_not_borne`.

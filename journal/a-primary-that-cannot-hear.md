@@ -12,5 +12,5 @@ It could call itself sick, but the heartbeat that says so may be the first that 
 **Choice.** Each heartbeat says how long ago the primary last had a vote, and counts for the backup only from then, less
 two heartbeats. So the takeover starts 140 ms after the cut, however many still get through. A primary that can reach etcd
 goes alone at 100 ms, and so still wins when only the link fails. `cut inbound` is now one of the lab's single faults, and
-[node_test.cc](../src/protocol/replica/node_test.cc) holds both outcomes. The stalls since are in
+[node_test.cc](../src/protocol/roles/node_test.cc) holds both outcomes. The stalls since are in
 [the runs on separate machines](runs-on-machines-that-were-tried-first.md).

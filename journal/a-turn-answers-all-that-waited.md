@@ -50,5 +50,5 @@ The lab's two drives share one disk, and 140 to 210 MB/s of changes got through.
 
 Without storage, `churn-shared` at that size had a p99 of 1.6 ms, in one run of 4 s. `curve-churn` started all five of its labs, but gave no figures, and its error was not kept. It probably failed at 2,000 MiB/s. So there is no plot yet.
 
-**Tests.** `TimersThatAreFarBehindGetABatchAheadOfThePackets` and `CutOfAGuestThatIsHeldForItsImageBringsItNoTime` in [node_test.cc](../src/protocol/replica/node_test.cc), and
+**Tests.** `TimersThatAreFarBehindGetABatchAheadOfThePackets` and `CutOfAGuestThatIsHeldForItsImageBringsItNoTime` in [node_test.cc](../src/protocol/roles/node_test.cc), and
 `AndEachOfItsTurnsIsGivenMoreInputThanABacklogAllows` and `GuestIsHeldWhileItsImageWaitsForTheDisk` in [controller_test.cc](../src/protocol/flow/controller_test.cc).

@@ -10,7 +10,7 @@ Any other replica waits, and a partner that is well wins the record meanwhile. T
 
 **Cost.** A replica that is in doubt when its partner dies acts 300 ms later, and a sick one 600 ms later. That includes a gateway which falls silent together with the partner. Heartbeats and acks are 8 bytes longer, so the link's version is 20. With neither a gateway nor a neighbour that answers probes there is no evidence either way, and the primary's head start decides as before.
 
-**Test.** `PrimaryWhoseCardFailsIsReplacedAtOnce` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `PrimaryWhoseCardFailsIsReplacedAtOnce` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: outside testing.
 

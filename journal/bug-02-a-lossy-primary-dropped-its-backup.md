@@ -12,7 +12,7 @@ A policer may lose the frames of whichever machine is the primary. So a replica 
 
 **Cost.** At 20% loss the verdict takes about 0.7 s, and at 2% several seconds. A machine that was put out for loss stays out while that lasts, for up to 10 s.
 
-**Test.** `PrimaryThatLosesFramesYields`, `AndDoesNotDropItsBackupForASilenceMeanwhile` and the two tests of loss that must change nothing, in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `PrimaryThatLosesFramesYields`, `AndDoesNotDropItsBackupForASilenceMeanwhile` and the two tests of loss that must change nothing, in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: outside testing.
 

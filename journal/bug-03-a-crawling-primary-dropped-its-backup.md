@@ -8,6 +8,6 @@
 
 **Cost.** The primary reads its guest's processor time every 10 ms.
 
-**Test.** `TwinsTimersDoNotBuryAGuestThatIsBehind` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `TwinsTimersDoNotBuryAGuestThatIsBehind` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: outside testing.

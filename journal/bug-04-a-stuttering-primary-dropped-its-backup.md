@@ -8,6 +8,6 @@
 
 **Cost.** The pair is unprotected for up to 10 s at a time beside a machine that stutters, unless there is another spare. One pause of 65 ms or more makes a replica doubtful for up to 0.15 s.
 
-**Test.** `PrimaryThatStuttersYieldsOnceClientsWait` and the three that follow it, in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `PrimaryThatStuttersYieldsOnceClientsWait` and the three that follow it, in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: outside testing.

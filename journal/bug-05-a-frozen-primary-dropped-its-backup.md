@@ -8,6 +8,6 @@
 
 **Cost.** None beyond bug 1's.
 
-**Test.** `PrimaryWhoseGuestIsFrozenDoesNotDropItsBackupMeanwhile` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `PrimaryWhoseGuestIsFrozenDoesNotDropItsBackupMeanwhile` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: outside testing.

@@ -8,7 +8,7 @@
 In periodic mode a circle is never taken for [bug 42](bug-42-a-long-request-caused-one-failover-after-another.md)'s long request, and the first checkpoint after a switchover is guarded like any other.
 
 **Second fix: any wait.** A condition, a semaphore or a read-write lock names no owner, and is how healthy threads idle. So the rule looks at what clients see. If the twin has answered on a connection where the primary has written nothing, the backup holds the whole checkpoint back
-([`AnswerGuard`](../src/protocol/replica/answer_guard.h)). The primary runs on. If it writes there within 300 ms the checkpoint is installed, and if not the backup takes over. That also finds a deadlock that closes only after its answer was missed.
+([`AnswerGuard`](../src/protocol/guards/answer_guard.h)). The primary runs on. If it writes there within 300 ms the checkpoint is installed, and if not the backup takes over. That also finds a deadlock that closes only after its answer was missed.
 
 Twins that race can look the same: one gives a queue's last item to a client that polls, and the other to one that waits. A first try guarded every server in which one thread had lately woken another.
 Redis, with `BLPOP` against `LPOP`, `SUBSCRIBE` against `PUBLISH`, and `UNLINK`, on several cores or with `io-threads`, then failed over four times in its first seconds. So the guard now needs a thread that uses sockets and is waiting for something else, or an answer from a thread that another had woken.
@@ -40,13 +40,13 @@ A review of the design found that most guards gave way in the end. Each of these
 | 800 ms after a setback, if the twin doesn't run | No deadline. |
 
 The primary also dropped a backup that held a checkpoint back for long, which lost the twin as surely. That wait no longer counts as the backup's lag while the backup is heard.
-[`Installer::install()`](../src/protocol/replica/installer.h) is the one gate, and checks that the guard has cleared that very cut.
+[`Installer::install()`](../src/protocol/datapath/installer.h) is the one gate, and checks that the guard has cleared that very cut.
 
 To drop the count altogether was rejected: a server whose threads race would fail over for ever, each time down to one copy.
 
 **Cost.** A healthy pair pauses if its twins race in this way while etcd is away, until etcd is back or the primary writes on that connection. In periodic mode it does so for a file that both machines have lost.
 
-**Tests.** Those named `...HoweverSlowTheArbiterIs` and `...HoweverOftenItHappens`, and `Runaway`, in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc); `sim_hang_without_arbiter` and `sim_catches_doubt_overwrites`.
+**Tests.** Those named `...HoweverSlowTheArbiterIs` and `...HoweverOftenItHappens`, and `Runaway`, in [answer_guard_test.cc](../src/protocol/guards/answer_guard_test.cc); `sim_hang_without_arbiter` and `sim_catches_doubt_overwrites`.
 
 ## What no rule can close
 
@@ -157,7 +157,7 @@ In each, the state that is kept is one that a single server with the same fault 
 **Cost.** All output waits while a checkpoint is held: for up to 300 ms, or for as long as the backup can't take over. An answer that is later than that on the primary alone costs a failover, and so can a race in a server whose threads hand requests to each other, up to four in a row.
 A rare wait for a mutex that outlasts a cut on the primary alone costs one too. Batches have one more flag, and three messages have new fields.
 
-**Test.** [`test_threads.py`](../tests/system/test_threads.py), from `test_so_does_one_that_deadlocks` on; [`answer_guard_test.cc`](../src/protocol/replica/answer_guard_test.cc); and `Periodic` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** [`test_threads.py`](../tests/system/test_threads.py), from `test_so_does_one_that_deadlocks` on; [`answer_guard_test.cc`](../src/protocol/guards/answer_guard_test.cc); and `Periodic` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 `test_in_periodic_mode_a_primary_that_has_missed_a_wake_up_steps_down` and `test_nor_by_a_checkpoint_that_differing_answers_force` are expected to fail.
 So are `test_nor_by_a_switchover` and `test_nor_by_the_checkpoint_for_a_path_that_a_program_has_made_too`.
 The second fix's five tests of a hang fail at `2c098f5`. That of a late deadlock did not at first: its server read the fuse again after the checkpoint, which doesn't carry it, and so only the primary hung. Of all this, the simulator tests only [a writer that hangs as it wakes](bug-460-a-full-send-buffer-is-taken-for-a-hang.md).

@@ -33,7 +33,7 @@ The test of the fast profile's false alarms now [allows for the pauses that are 
 
 **Cost.** When a backup's process is stopped, or dies within 30 s of a pause, clients wait for up to 400 ms and not 100. If only the link fails in those 30 s, the backup may be the one to stay. Heartbeats and acks are 8 bytes longer, and the link has a new version.
 
-**Test.** In [`triage_test.cc`](../src/protocol/replica/triage_test.cc): `FirstPauseOfABackupWhoseMachineStillAnswersIsBorne`, `PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver` and `PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup`. The first is also in [`test_sick_machines.py`](../tests/system/test_sick_machines.py).
+**Test.** In [`triage_test.cc`](../src/protocol/roles/triage_test.cc): `FirstPauseOfABackupWhoseMachineStillAnswersIsBorne`, `PauseThatWasAFalseAlarmIsBorneTheNextTimeButNotForEver` and `PrimaryWhoseOwnCopyingIsStarvedDoesNotDropItsBackup`. The first is also in [`test_sick_machines.py`](../tests/system/test_sick_machines.py).
 The simulator has `sim_catches_held_up_backup_dropped` and `_starved_copier_blames_link`. A first pause of 150 ms [is now borne](a-hiccup-costs-no-copy.md). [So is a long copy](one-large-write-cost-a-copy.md), as `BackupKeepsItsPlaceThroughOneLongCopy` shows. The two system tests of the link port alone are expected to fail. With 70% loss the backup sometimes wins by chance, so the second has a port that is dead.
 
 ## A second path, tried by routes

@@ -8,6 +8,6 @@
 
 **Cost.** As for bug 1.
 
-**Test.** `BackupWhoseCardFailsIsDroppedThoughItIsNearerToTheArbiter` and `NorDoesSuchABackupReplaceThePrimary` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `BackupWhoseCardFailsIsDroppedThoughItIsNearerToTheArbiter` and `NorDoesSuchABackupReplaceThePrimary` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: outside testing.

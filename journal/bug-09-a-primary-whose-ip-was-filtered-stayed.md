@@ -25,7 +25,7 @@ Now the pings are numbered. Four more go out when the backup is overdue, and a p
 A primary that has lately lost three is doubtful too, and yields if the pair must part.
 One answer in the last second is proof enough that the gateway gives any: with the eight that a verdict needs, a lossy flood hid such a card.
 Lost pings don't count if their answers are flooded, or if the backup's card is known to be worse: at first they did, and the simulator had a sound primary yield to a backup with bit errors.
-Behind a gateway that passes fewer pings than the pair usually sends, the primary may now wait 300 ms to drop a silent backup, and one that lives then takes over. `OnlyIpIsLost` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc), `test_the_primarys_card_passes_only_arp` and `sim_catches_arp_proves_a_card` show it.
+Behind a gateway that passes fewer pings than the pair usually sends, the primary may now wait 300 ms to drop a silent backup, and one that lives then takes over. `OnlyIpIsLost` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc), `test_the_primarys_card_passes_only_arp` and `sim_catches_arp_proves_a_card` show it.
 
 **A backup with such a card** looked well to itself, since it has no address and no IP is ever sent to it. At `73d70db` one that lost 20 or 30% of its IP put the sound primary out in 3 of 8 tries, and one that lost all in 2 of 2, when etcd's answer to the primary was 0.2 s late.
 And a primary that lost 30% dropped its sound backup in 1 of 6, since some of its quick pings passed.
@@ -43,7 +43,7 @@ Only a gateway that answers pings can tell: without one, each card's loss looks 
 On an overlay ARP travels in IP, so the ordinary probes show such loss.
 
 That costs 128 small frames for each silence of half a timeout, and an ARP probe to the backup, from no address, every 30 ms for up to 0.6 s after the primary's lease has ended. If the machines may send each other ARP but no pings, a takeover from a primary that lives and can't reach etcd is up to 0.6 s later.
-The tests of `OnOneEthernet` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc) and `sim_catches_backups_ip_untested` show it.
+The tests of `OnOneEthernet` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc) and `sim_catches_backups_ip_untested` show it.
 
 **Open.** With all of that, a primary that lost 30% of its IP still dropped its sound backup in 1 of 48 tries on crowded cores. That try was not traced, but one way is known.
 If the backup bounces none of its pings in time, a primary that loses only some of the gateway's sees just what one does whose backup is dead and whose gateway limits pings. To doubt that one too was tried above, and cost sound primaries their place.
@@ -78,7 +78,7 @@ The gateway answered 25 pings a second, the backup's link was cut, and its card 
 The second row would blind a primary whose gateway answers every ping and forwards nothing. To add hairpins from the start could use up a limit that the pings alone keep to. So they begin only once a card is known to lose IP, and a ping has been missed.
 They only ever clear the primary, and only if at least 16 were sent and all came back. With three hairpins, a primary that was itself the lossy one still yielded in 10 of 10 tries.
 
-**Cost.** Up to about 80 small frames in such a silence. `LossyBackupIsDroppedIfAGatewayThatLimitsPingsForwardsBack` and the test before it show this, in [triage_test.cc](../src/protocol/replica/triage_test.cc). So do `sim_lossy_backup_and_limited_pings` and its like for the primary, with `sim_catches_hairpins_not_sent` and `sim_catches_lost_hairpins_overlooked`.
+**Cost.** Up to about 80 small frames in such a silence. `LossyBackupIsDroppedIfAGatewayThatLimitsPingsForwardsBack` and the test before it show this, in [triage_test.cc](../src/protocol/roles/triage_test.cc). So do `sim_lossy_backup_and_limited_pings` and its like for the primary, with `sim_catches_hairpins_not_sent` and `sim_catches_lost_hairpins_overlooked`.
 
 With `service.both_hear` the gateway's frames are flooded, and that script still lost the state: in 15 of 300 runs with a lossy backup, and in 10 of 300 with a lossy primary. About a third of those runs had the setting, as did all eight that were looked at.
 In the four with a lossy backup the flood lost frames, so hairpins could not clear the primary. In the other four, by reading, the primary put its lost pings down to the flood. A switch that loses flooded frames is one more gateway that drops what it likes: see the last section.
@@ -101,7 +101,7 @@ The simulator's "before" is the planted bug that undoes that half of the fix.
 **Cost.** Such a gateway gets the 80 frames too. One that answers no pings and also polices what it forwards back now makes a sound primary yield to a lossy backup, where the race to etcd decided before. That is the choice which was made for pings above, for the same reason: a limit is the less likely cause.
 A card that passes no IP at all is still not found behind such a gateway, since nothing says beforehand that it forwards.
 
-**Tests.** `GatewayOnlyForwards` in [triage_test.cc](../src/protocol/replica/triage_test.cc); `sim_lossy_backup_and_no_pings` and its like, with `sim_catches_hairpins_clear_only_with_pings` and `sim_catches_lost_hairpins_blame_nobody`.
+**Tests.** `GatewayOnlyForwards` in [triage_test.cc](../src/protocol/roles/triage_test.cc); `sim_lossy_backup_and_no_pings` and its like, with `sim_catches_hairpins_clear_only_with_pings` and `sim_catches_lost_hairpins_blame_nobody`.
 
 ## Two ways that no verdict can close
 

@@ -8,6 +8,6 @@
 
 **Cost.** A crowded host may cost two failovers. A processor that is merely slow still shows nothing in this mode.
 
-**Test.** `PrimaryWhoseGuestIsStarvedOfTheProcessorYields` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `PrimaryWhoseGuestIsStarvedOfTheProcessorYields` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: outside testing.

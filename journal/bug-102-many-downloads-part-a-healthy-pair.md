@@ -9,7 +9,7 @@ No connection broke, and no stall passed 0.5 s. But the state then has one copy 
 So all the downloads' windows, 25 MB, came to lie in the primary's queue for the link. That queue is one piece of memory, and was copied whole each time that it grew.
 A profile of such a stretch had 160 ms in the kernel, clearing fresh huge pages: in a virtual machine one took up to 28 ms. A queue that long also looks like a backup that can't keep up.
 
-**What was mended.** [`Batcher`](../src/protocol/replica/batcher.h) counts the output of the batches that the backup has yet to finish, and input waits at 4 MiB of it.
+**What was mended.** [`Batcher`](../src/protocol/datapath/batcher.h) counts the output of the batches that the backup has yet to finish, and input waits at 4 MiB of it.
 The guest is given only as much input at a time as would draw half of that, going by its last batch. The windows then wait as unread ACKs, which are small.
 
 **Cost.** In lockstep, a pair sends at most 4 MiB in each round trip of its link: 400 MB/s if that takes 10 ms. On neighbours the downloads were as fast as before, 369 MB/s against 373.
@@ -32,4 +32,4 @@ So beside downloads, a machine that really stutters may keep clients waiting for
 **Later.** Downloads are now known by their rate too, which closes the way in which only 3 MiB were held. The second way no longer showed: 100 to 900 downloads, with storage and without, kept the backup in 9 of 9 runs of 6 s, with the whole lab on four crowded cores.
 What is left is a backup that stands still for a third of the time more than its primary, while output waits for the hold limit. That is a slow machine, for which P3 holds.
 
-**Tests.** `NodeTest.InputWaitsWhileMuchOutputIsOnItsWayToTheBackup` in [node_test.cc](../src/protocol/replica/node_test.cc) holds the bound, and `BacklogThatDownloadsMakeAtTheOutletIsNotPutDownToTheBackupsPauses` in [controller_test.cc](../src/protocol/flow/controller_test.cc) the second fix. `ManyDownloads` in [test_overload.py](../tests/system/test_overload.py) is expected to fail.
+**Tests.** `NodeTest.InputWaitsWhileMuchOutputIsOnItsWayToTheBackup` in [node_test.cc](../src/protocol/roles/node_test.cc) holds the bound, and `BacklogThatDownloadsMakeAtTheOutletIsNotPutDownToTheBackupsPauses` in [controller_test.cc](../src/protocol/flow/controller_test.cc) the second fix. `ManyDownloads` in [test_overload.py](../tests/system/test_overload.py) is expected to fail.

@@ -13,4 +13,4 @@ The wait of a replica that is in doubt of itself stays, as rule 11 says. For a p
 
 **Cost.** A primary that alone keeps pausing for over 160 ms is replaced, where up to 420 ms were borne. So is one whose whole machine does, even beside a backup that pauses too. The link has one more kind of message.
 
-**Test.** `TakeoverSoonAfterAPauseIsAsQuickAsAny`, `PrimaryThatPausesIsReplacedAsQuicklyThoughItHasPausedBefore` and `PausesThatBothSufferInTurnChangeNoRole` in [triage_test.cc](../src/protocol/replica/triage_test.cc).
+**Test.** `TakeoverSoonAfterAPauseIsAsQuickAsAny`, `PrimaryThatPausesIsReplacedAsQuicklyThoughItHasPausedBefore` and `PausesThatBothSufferInTurnChangeNoRole` in [triage_test.cc](../src/protocol/roles/triage_test.cc).

@@ -8,4 +8,4 @@ Found by: a fresh seed of the simulator, overload 149620853244359, which failed 
 
 **Fix.** If no heartbeat has come yet, the shorter patience runs from the first cut. The seed passes with that. It costs nothing.
 
-**Test.** `NodeTest.JoinerWhoseFirstCutComesBeforeAnyHeartbeatDoesNotGiveUp` in [node_test.cc](../src/protocol/replica/node_test.cc).
+**Test.** `NodeTest.JoinerWhoseFirstCutComesBeforeAnyHeartbeatDoesNotGiveUp` in [node_test.cc](../src/protocol/roles/node_test.cc).

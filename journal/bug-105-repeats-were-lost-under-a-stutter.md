@@ -9,6 +9,6 @@ New output waits for a lease, but repeats were dropped. So each of them was lost
 
 **Cost.** None was measured.
 
-**Test.** `RepeatThatOvertakesAHeartbeatAfterAPauseStillLeaves` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `RepeatThatOvertakesAHeartbeatAfterAPauseStillLeaves` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: the simulator, at `2c098f5` with seed 210517848766737.

@@ -22,5 +22,5 @@ An inspection is also sent again now if its kept-alive connection was dead, as e
 
 **Cost.** Six small requests a second from each replica of a fleet. Their load on etcd was not measured. A fleet says sooner that etcd is away: after about 0.5 s, and not 3.
 
-**Tests.** `SeldomWritersTest` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc), and `test_a_pair_that_says_protected_just_after_a_restart_of_etcd_outlives_its_backup` in [test_fleet.py](../tests/system/test_fleet.py). The fleet's random faults had been made to wait this moment out, and no longer do.
+**Tests.** `SeldomWritersTest` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc), and `test_a_pair_that_says_protected_just_after_a_restart_of_etcd_outlives_its_backup` in [test_fleet.py](../tests/system/test_fleet.py). The fleet's random faults had been made to wait this moment out, and no longer do.
 The simulator's replicas write every 250 ms, so it doesn't run the pings. A pair outside a fleet has a shorter window of the same kind: [bug 1140](bug-1140-a-pair-misses-a-restart-of-etcd-for-a-moment.md).

@@ -13,7 +13,7 @@ A limit on packets, and not on bytes, still counts as a full network.
 
 **Cost.** A train is 56 ARP probes and 49 kB. A spell of delay draws eight in quick succession, and then one a second.
 
-**Test.** The tests of `SlowImage` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc), `test_the_primarys_card_falls_back_to_a_low_speed` in [`test_sick_machines.py`](../tests/system/test_sick_machines.py), and `sim_catches_bad_card_blames_link`.
+**Test.** The tests of `SlowImage` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc), `test_the_primarys_card_falls_back_to_a_low_speed` in [`test_sick_machines.py`](../tests/system/test_sick_machines.py), and `sim_catches_bad_card_blames_link`.
 
 Found by: a tester of this round.
 

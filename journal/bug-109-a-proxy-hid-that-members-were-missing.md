@@ -30,5 +30,5 @@ A majority is now always reckoned from the cluster's own list. Until that has be
 **Cost.** One request for the list every 10 s from each replica, and one more to each member if the endpoints don't name them.
 Behind a balancer that hides the members, a takeover still works if etcd answers within 1.5 s. After that it waits for the members, the partner or an operator. The status still says `protected`, since a takeover would work now.
 
-**Tests.** `RecallsFromMembersThatNoEndpointNames` and the four after it, and those that begin `SaysSoIf`, in [etcd_test.cc](../src/io/etcd/etcd_test.cc); `OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap` and the next, and `BalancerTest`, in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc);
+**Tests.** `RecallsFromMembersThatNoEndpointNames` and the four after it, and those that begin `SaysSoIf`, in [etcd_test.cc](../src/io/etcd/etcd_test.cc); `OneMemberThatAnswersAtEveryAddressIsNotEnoughAfterAGap` and the next, and `BalancerTest`, in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc);
 `HiddenMembers` in [test_old_states.py](../tests/system/test_old_states.py). The simulator has no balancer. To it a hidden member is one that is cut off, which `sim_catches_bare_majority_believed` covers.

@@ -15,4 +15,4 @@ The backup still waits if that second member was restarted, was away for about a
 
 **Cost.** Each reading takes a member about 7 ms of a processor (etcd 3.4.23, 200 uncompressed readings by `curl`). The page has 150 kB, and three at once filled a line of 1 Mbit/s, so they are compressed, and read one at a time. For a fleet of fifty pairs that comes to 7% of a core on each member. No real virtual machine was reverted.
 
-**Tests.** `SilentMemberTest` and `MembersThatNeverAnswerAreInspectedOneAtATimeAndNotAtAllByALonePrimary` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc); `AsksForAMembersMetricsCompressed` in [etcd_test.cc](../src/io/etcd/etcd_test.cc); `Members` in [test_old_states.py](../tests/system/test_old_states.py); the simulator's `forget`, with `sim_catches_restarted_member_believed`.
+**Tests.** `SilentMemberTest` and `MembersThatNeverAnswerAreInspectedOneAtATimeAndNotAtAllByALonePrimary` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc); `AsksForAMembersMetricsCompressed` in [etcd_test.cc](../src/io/etcd/etcd_test.cc); `Members` in [test_old_states.py](../tests/system/test_old_states.py); the simulator's `forget`, with `sim_catches_restarted_member_believed`.

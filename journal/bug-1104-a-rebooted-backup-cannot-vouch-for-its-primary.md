@@ -10,4 +10,4 @@ With storage, the tester killed the primary too, and plain `restore-record` then
 **A design, untried.** The machine's next life could show that its last one never won an epoch: by its kept record, or with storage by its disk, as `RecordFromDisks` takes it.
 The kept record alone is weak evidence, since it is not synced before output leaves ([bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md)), and a wrong yes would serve an old state without a word. So the disk should have to count, and be no later than the primary's.
 
-**Test.** `PrimaryRestoresTheRecordThoughItsBackupHasRebooted` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc) is expected to fail.
+**Test.** `PrimaryRestoresTheRecordThoughItsBackupHasRebooted` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc) is expected to fail.

@@ -6,4 +6,4 @@ Open. Found by: trying the case of [bug 1050](bug-1050-a-fleet-misses-a-quick-re
 
 **Cause.** The same as there. A pair bears 1.25 s without etcd before it says so, and learns of the new processes only with its next write, up to 250 ms after their return.
 
-**Test.** `PairThatSaysProtectedJustAfterAQuickRestartOutlivesItsBackup` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc) is expected to fail.
+**Test.** `PairThatSaysProtectedJustAfterAQuickRestartOutlivesItsBackup` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc) is expected to fail.

@@ -12,4 +12,4 @@ From about 400 ms the dial itself fails. Until the first test of its address is 
 
 **Cost.** A wrong `link.address` is named a quarter of a second later.
 
-**Tests.** `DistantJoiner` in [node_test.cc](../src/protocol/replica/node_test.cc).
+**Tests.** `DistantJoiner` in [node_test.cc](../src/protocol/roles/node_test.cc).

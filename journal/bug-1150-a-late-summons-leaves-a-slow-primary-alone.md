@@ -18,4 +18,4 @@ That is promising, but the counts are too small to show it. It only moves two ti
 
 **A design, untried.** The spare could open its link to the standby while the primary still has its turn, so that a summons is one message. A replica has only one link today.
 
-**Test.** `ALateSummonsStillReachesItWhileItsOwnJoinGetsNowhere` in [standby_test.cc](../src/protocol/replica/standby_test.cc) is expected to fail. It shows only that such a standby takes no call.
+**Test.** `ALateSummonsStillReachesItWhileItsOwnJoinGetsNowhere` in [standby_test.cc](../src/protocol/roles/standby_test.cc) is expected to fail. It shows only that such a standby takes no call.

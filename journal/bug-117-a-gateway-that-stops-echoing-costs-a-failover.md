@@ -11,7 +11,7 @@ A wait of over a second was not chosen: it would not outlast a gateway that stop
 
 **Open.** A router that refuses to send a packet back the way it came still costs that one failover. The primary then sees just what a deaf one does. `NorOneThatForwardsNothingBackEither` is expected to fail.
 
-**Test.** `NorOneThatOnlyBeginsToIgnorePingsWhileThePairIsIdle` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc), whose gateway now forwards, and `test_an_overlays_router_that_begins_to_ignore_pings_changes_no_role` in [`test_routers.py`](../tests/system/test_routers.py).
+**Test.** `NorOneThatOnlyBeginsToIgnorePingsWhileThePairIsIdle` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc), whose gateway now forwards, and `test_an_overlays_router_that_begins_to_ignore_pings_changes_no_role` in [`test_routers.py`](../tests/system/test_routers.py).
 The simulator's gateway never stops answering, so it doesn't check this.
 
 Found by: a tester of this round.

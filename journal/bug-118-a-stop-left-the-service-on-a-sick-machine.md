@@ -17,7 +17,7 @@ That finding, and [bug 114](bug-114-clients-that-only-the-backup-could-not-reach
 A gateway that faltered for 0.2 s also put off the verdict on a mute primary until the wait was over. So that wait doesn't run while the gateway's last answers were all the backup's.
 
 A later tester made one guest crawl, and at once stopped the other replica. A crawling guest still finishes a batch and answers a ping, so the service was left on it, and clients waited for 8 to 9 s.
-Now the proof counts only once the pair has kept within `timing.lag_limit_ms` for 150 ms after the wish. That adds up to 0.13 s to each step of a stop, and a pair that keeps lagging takes the whole wait. The tests of `Crawl` in [switchover_test.cc](../src/protocol/replica/switchover_test.cc) show it.
+Now the proof counts only once the pair has kept within `timing.lag_limit_ms` for 150 ms after the wish. That adds up to 0.13 s to each step of a stop, and a pair that keeps lagging takes the whole wait. The tests of `Crawl` in [switchover_test.cc](../src/protocol/roles/switchover_test.cc) show it.
 
 A fixed wait of 1.5 s would have been simpler, but would have made every stop of a primary take 3 s.
 

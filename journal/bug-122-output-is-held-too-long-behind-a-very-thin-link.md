@@ -9,6 +9,6 @@ When it then miscompared, the primary counted its deadline from a later batch.
 
 **Cost.** A report of progress is 8 bytes longer, and the link has a new version. A quiet pair may send one more report for each batch. The time for which output is held, in the metrics, now includes that crossing.
 
-**Test.** `OutputThatWasSlowToBeComparedIsStillNotHeldForASecond` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc). The simulator's check is `held`, and `sim_sick_machines` draws fresh seeds again.
+**Test.** `OutputThatWasSlowToBeComparedIsStillNotHeldForASecond` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc). The simulator's check is `held`, and `sim_sick_machines` draws fresh seeds again.
 
 Found by: the simulator, with seed 66087805166229.

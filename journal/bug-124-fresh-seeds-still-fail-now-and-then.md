@@ -40,4 +40,4 @@ Under load, the status stopped saying `protected` within 0.5 s of a backup going
 
 Seed 137613695334679 at `650c54e` failed `P5` by the checker's fault. A primary went alone, never heard that it had, and was in touch with its backup until it died, a second after etcd had forgotten that swap. Nothing was served under the later record. The checker excused that only while the primary lived.
 
-**Test.** `AndStaysOutForAWhileThoughSmallProbesPass` in [triage_test.cc](../src/protocol/replica/triage_test.cc) shows the first fix, and `AJoinerWithABadCardStallsNobody` in [scripted_test.cc](../tests/sim/scripted_test.cc) runs the first three seeds. The last two causes have `BackupThatOnlyADetourHasMadeHeardIsNoProtection` in [triage_test.cc](../src/protocol/replica/triage_test.cc), with `AnIdleClientThatIgnoresKeepalivesForAWhileHasNotBeenFailed` in [delivery_probe_test.cc](../src/protocol/health/delivery_probe_test.cc), and `LeavesOutWhatWasStreamedJustBeforeALateCopyOfAnOlderSegment` in [replay_log_test.cc](../src/protocol/replica/replay_log_test.cc).
+**Test.** `AndStaysOutForAWhileThoughSmallProbesPass` in [triage_test.cc](../src/protocol/roles/triage_test.cc) shows the first fix, and `AJoinerWithABadCardStallsNobody` in [scripted_test.cc](../tests/sim/scripted_test.cc) runs the first three seeds. The last two causes have `BackupThatOnlyADetourHasMadeHeardIsNoProtection` in [triage_test.cc](../src/protocol/roles/triage_test.cc), with `AnIdleClientThatIgnoresKeepalivesForAWhileHasNotBeenFailed` in [delivery_probe_test.cc](../src/protocol/health/delivery_probe_test.cc), and `LeavesOutWhatWasStreamedJustBeforeALateCopyOfAnOlderSegment` in [replay_log_test.cc](../src/protocol/datapath/replay_log_test.cc).

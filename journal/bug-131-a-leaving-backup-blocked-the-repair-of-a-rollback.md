@@ -10,4 +10,4 @@ Found by: a tester of this round, by reading.
 
 **Cost.** None.
 
-**Test.** `PairRepairsARollbackWhileItsBackupIsLeaving` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Test.** `PairRepairsARollbackWhileItsBackupIsLeaving` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc).

@@ -25,7 +25,7 @@ The backup at 60% went after 2.9 s, and one at 70% after 8.1 s. Clients waited f
 **Cost.** A lone primary answers more than a pair, since it tracks no writes. So clients wait longer in a surge that the pair now bears: 9 to 12 s after 4 s of 350,000 requests/s, where they waited 4 to 12 s when the backup was dropped.
 A load that stays above what the pair can carry keeps them waiting for as long, as with any server. The main loop makes one more system call each millisecond.
 
-**Test.** `NorDoesItCostABackupThatIsSlowerByAHair` and the tests of `BackupSetsThePace` in [controller_test.cc](../src/protocol/flow/controller_test.cc), `MainLoopThatASurgeKeepsBusyDoesNotStutter` in [triage_test.cc](../src/protocol/replica/triage_test.cc), and `sim_catches_surge_blamed_on_backup`.
+**Test.** `NorDoesItCostABackupThatIsSlowerByAHair` and the tests of `BackupSetsThePace` in [controller_test.cc](../src/protocol/flow/controller_test.cc), `MainLoopThatASurgeKeepsBusyDoesNotStutter` in [triage_test.cc](../src/protocol/roles/triage_test.cc), and `sim_catches_surge_blamed_on_backup`.
 
 **Open.** A backup that is slower by less than that ratio still stays, under a load that is too much for it and that the primary alone could serve. Clients then wait for as long as the load lasts. Before the fix it was dropped, but so was a sound one in any surge, which is worse.
 A tester found this by reading. The ratio can't be much lower, since equal twins come close to it. With storage, in a surge, they were busy for 76% and 90% of the time, which reads just as that backup does. `BackupThatIsAFifthSlowerGoesIfThePrimaryAloneWouldKeepUp` is expected to fail.

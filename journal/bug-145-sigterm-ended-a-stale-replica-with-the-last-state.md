@@ -10,4 +10,4 @@ Found by: a tester of this round.
 
 **Cost.** Until then a stale replica ends only by SIGKILL, which its status says.
 
-**Test.** `StaleReplicaThatHasTheLastStateStaysWhenAskedToEnd` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Test.** `StaleReplicaThatHasTheLastStateStaysWhenAskedToEnd` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc).

@@ -7,7 +7,7 @@ A last checkpoint is small as a rule. `checkpoint.verify` adds a comparison of t
 
 **Fix.** The backup waits with its swap until it has installed, and answers heartbeats meanwhile. A switchover is longer by what is left of the install when `Demoted` arrives. That was not timed.
 
-**Test.** `SwitchoverTest.OutlastsALastCheckpointThatIsSlowToInstall` in [switchover_test.cc](../src/protocol/replica/switchover_test.cc), which failed before.
+**Test.** `SwitchoverTest.OutlastsALastCheckpointThatIsSlowToInstall` in [switchover_test.cc](../src/protocol/roles/switchover_test.cc), which failed before.
 An older test demanded the swap before the install, which is the cause. It now demands the swap at once after it, and the same answer and epoch.
 
 Found by: a tester.

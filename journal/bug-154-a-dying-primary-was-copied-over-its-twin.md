@@ -26,7 +26,7 @@ Found by: outside testing.
 - The machine fails a call in a way that no sound one does, such as `EIO`.
 - The server closes its last listener. That counts as the worst, and covers an orderly exit whose cause no call shows, such as a damaged file.
 
-At each cut the backup's [`AnswerGuard`](../src/protocol/replica/answer_guard.h) compares the two counts, so it doesn't matter why the checkpoint was cut, or whether any answer differs.
+At each cut the backup's [`AnswerGuard`](../src/protocol/guards/answer_guard.h) compares the two counts, so it doesn't matter why the checkpoint was cut, or whether any answer differs.
 If the primary has had more, the backup installs nothing, and takes over at once. If the twin has, it is mended, and the obstacle is `backup_fails_server`. A twin's setback asks for a checkpoint, so that this is noticed although no answer differs.
 The obstacle lasts for 5 s. After a lost file it lasts until the twin finds that again or the primary loses it too, for at most a minute after the last failure.
 
@@ -43,7 +43,7 @@ In periodic mode each machine takes over for that at most twice, until five minu
 |---|---|
 | Each remembered path had one place in the table. If a folder shared its file's place, it pushed the file out at every lookup, and the loss never counted. The test's folder has a random name, so that is about 1 run in 4,000. | A path may be in any of 16 places. |
 | The checkpoint was installed after 0.8 s. A slow etcd uses that up, and a backup that has lately been held up waits for 0.6 s of it by its own rule. | A setback's hold has no deadline. |
-| The primary dropped a backup that was slow to take over. Only the backup's word made it wait, for 0.6 s, and in periodic mode that word never came. | The primary [minds its own setbacks](../src/protocol/replica/suspicion.h) until a checkpoint is confirmed, and heartbeats' acks carry the backup's word. After that word, or a withdrawal, it drops the backup only for 5 s of silence. |
+| The primary dropped a backup that was slow to take over. Only the backup's word made it wait, for 0.6 s, and in periodic mode that word never came. | The primary [minds its own setbacks](../src/protocol/guards/suspicion.h) until a checkpoint is confirmed, and heartbeats' acks carry the backup's word. After that word, or a withdrawal, it drops the backup only for 5 s of silence. |
 | Takeovers for missing answers used up the limit of two for setbacks too. | Each has its own count. |
 | A file that went between its lookup and its opening counted only at the next lookup, which a dying server never makes. | It counts at once. This one has no test, since nothing can come between those two calls on demand. |
 
@@ -122,4 +122,4 @@ So it saves no state by itself, since to know of the loss doesn't bring the file
 No rule is right in both of these runs. The server has read a file, which then goes from the backup alone, and the primary dies before the next request. In one run the file is a tariff and the disk has failed, so the survivor must be given a kept copy. In the other it is a permit which an operator is revoking, backup first, so Linux's `ENOENT` is the right answer and a kept copy a wrong one.
 Until the operator reaches the dead primary, which is never, the machines see the same. A file in a volume has neither trouble. `test_nor_one_that_has_lost_it_since_the_server_last_asked` is expected to fail.
 
-**Tests.** [test_failing_disks.py](../tests/system/test_failing_disks.py); `Setback` in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc); the simulator's ailment "a failed disk", with `sim_catches_dying_primary_copied` and `sim_catches_failing_twin_protects`.
+**Tests.** [test_failing_disks.py](../tests/system/test_failing_disks.py); `Setback` in [answer_guard_test.cc](../src/protocol/guards/answer_guard_test.cc); the simulator's ailment "a failed disk", with `sim_catches_dying_primary_copied` and `sim_catches_failing_twin_protects`.

@@ -17,7 +17,7 @@ The disk and etcd are the same in both, so the machine serves in both or in neit
 | Wait only if the disk's last checkpoint is much later than its last write to etcd | Not built. It misses any copy from before an outage of etcd's, or from its first seconds. |
 | Heed clients' ACKs for bytes that the state lacks | Not built. The client that was told may have closed, and another may be answered first. |
 
-**Fix.** [Recovery](../src/protocol/replica/recovery.h) claims the service only after each other machine that the record names or lists has looked at its own disk, and said what that has. So the late disk is neither overtaken nor overwritten.
+**Fix.** [Recovery](../src/protocol/roles/recovery.h) claims the service only after each other machine that the record names or lists has looked at its own disk, and said what that has. So the late disk is neither overtaken nor overwritten.
 A machine with a wiped or damaged disk says that it has nothing, and the service returns by itself. If a machine is gone for good, the status names it, and `abreast restore-record --revive` serves without it.
 
 **Cost.** A power cut that also breaks a replica's machine needs an operator, and the revival resets the connections. `storage.wait_for_other_disk_ms`, which is now off by default, buys that back at the old risk.

@@ -26,7 +26,7 @@ The tests give the machines a false `/proc/meminfo`: no real one was run out of 
 
 A burst that began just short of that point still took the reserve before the backup had gone. That takes about 150 ms, since the primary must first show that it can serve.
 One try had a primary give its shadow back at once. But a tester saw that a primary on the smaller machine then dropped the backup that had room, so it was undone.
-Now whichever replica would be the last makes room without waiting for anybody, once half of the reserve has gone or soon will. A backup [forgoes checkpoints](../src/protocol/replica/backup.cc) and frees its shadow, but stays in the record and can still take over:
+Now whichever replica would be the last makes room without waiting for anybody, once half of the reserve has gone or soon will. A backup [forgoes checkpoints](../src/protocol/roles/backup.cc) and frees its shadow, but stays in the record and can still take over:
 its guest holds all that clients were told. A primary frees its own once it has begun to drop its backup, for whatever reason. So if Linux kills the primary before that, the backup has room, and after it the primary has.
 With 66 MiB left on each machine, four threads took 200. Before, both machines were overfull in four runs of four. Now the backup's had 42 MiB or more left in five of five.
 

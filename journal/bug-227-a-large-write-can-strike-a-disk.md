@@ -8,7 +8,7 @@ Found by: the test of [the rule for load](load-never-costs-a-copy.md), in 1 of 7
 By reading, a backup whose disk holds the image up for that long can be dropped too, since its primary then sees a link that carries nothing.
 
 **Narrowed.** A large write is synced in parts. The time that the quick ones earn is now kept for a slow one, up to 0.7 s. So that may take 1.2 s, and a disk that hangs just then holds output for as long.
-[own_disk_test.cc](../src/protocol/replica/own_disk_test.cc) shows both. A sync that takes longer can't be told from one that hangs, and the first part has no such credit.
+[own_disk_test.cc](../src/protocol/durable/own_disk_test.cc) shows both. A sync that takes longer can't be told from one that hangs, and the first part has no such credit.
 
 **Smaller parts.** That credit broke rule 8, by which output is held for under a second. It is now 0.35 s, so a disk that hangs is called slow after 0.85 s. And a part has 16 MiB, not 32.
 So a large write strikes only a disk that takes under 27 MiB a second for its first part, or under 19 for a later one. Before, that was 53 and 27. It costs twice the syncs in a large write.

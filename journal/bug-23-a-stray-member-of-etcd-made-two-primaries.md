@@ -15,4 +15,4 @@ A stray that keeps the cluster's ID is known only by being behind. If it was cop
 
 **Cost.** If the primary dies in the few milliseconds between the promise and the repair, its backup needs `--revive`. An etcd that is rebuilt on only one of three endpoints is not believed until `arbiter.endpoints` says so.
 
-**Tests.** `Members` in [test_old_states.py](../tests/system/test_old_states.py); `PrimaryRepairsNoArbiterThatItsBackupDoesNotShare` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc); the simulator's `split`.
+**Tests.** `Members` in [test_old_states.py](../tests/system/test_old_states.py); `PrimaryRepairsNoArbiterThatItsBackupDoesNotShare` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc); the simulator's `split`.

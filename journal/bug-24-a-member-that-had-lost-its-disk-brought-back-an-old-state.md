@@ -22,4 +22,4 @@ A primary without a backup needs no extra member, since only an operator can hav
 
 **Cost.** After a gap of a second, up to 0.5 s more before serving. A replica that was cut off from most of etcd for 1.5 s, whose partner is gone, and that lacks one member of three, waits until either is back, or for `--revive`. Since bug 110 that is only if a second member was restarted, or away for a minute. The link has a new kind of call, and a new version.
 
-**Tests.** `Members` in [test_old_states.py](../tests/system/test_old_states.py); [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc); the simulator's `forget`, with `sim_catches_bare_majority_believed`.
+**Tests.** `Members` in [test_old_states.py](../tests/system/test_old_states.py); [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc); the simulator's `forget`, with `sim_catches_bare_majority_believed`.

@@ -11,4 +11,4 @@ A takeover that follows no gap asks nobody, since it can't wait for a dead machi
 
 **Cost.** As for that bug.
 
-**Tests.** `Members` in [test_old_states.py](../tests/system/test_old_states.py); [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc); the simulator's `snapshot`, with `sim_catches_testimony_ignored`.
+**Tests.** `Members` in [test_old_states.py](../tests/system/test_old_states.py); [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc); the simulator's `snapshot`, with `sim_catches_testimony_ignored`.

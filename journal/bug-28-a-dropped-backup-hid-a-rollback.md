@@ -10,4 +10,4 @@ Found by: outside testing.
 
 **Cost.** None.
 
-**Tests.** `DroppedBackupWritesNothingAsItLeaves` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Tests.** `DroppedBackupWritesNothingAsItLeaves` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc).

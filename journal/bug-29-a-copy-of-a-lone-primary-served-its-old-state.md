@@ -20,7 +20,7 @@ To watch the time of day would not narrow that: a reverted machine's clock is re
 
 **Cost.** Each write of a pair's puts a second, empty key, and one such key for each machine stays in etcd. etcd's user needs a permission for the prefix, not for the record's key alone.
 
-**Tests.** `LonePrimaryFallsSilentIfACopyOfItHasWrittenTheRecord` and `NeitherReplicaOfAPairGoesOnAloneIfCopiesOfBothHaveWrittenTheRecord` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Tests.** `LonePrimaryFallsSilentIfACopyOfItHasWrittenTheRecord` and `NeitherReplicaOfAPairGoesOnAloneIfCopiesOfBothHaveWrittenTheRecord` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc).
 `NorDoesItServeUntilItsNextWrite` there is expected to fail.
 
 ## Two failed tries

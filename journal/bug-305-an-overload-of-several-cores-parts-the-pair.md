@@ -53,4 +53,4 @@ No answer was wrong. Clients waited for 19 to 30 s with either build, and some g
 
 A guest that crowding has cost its pace, or that gets under an eighth of a processor, is still replaced. That can't be told from a sick machine.
 
-**Tests.** `NorOneWhoseRacingTwinHasLessToDoForAMoment` and `GuestIsOverloaded` in [controller_test.cc](../src/protocol/flow/controller_test.cc), and `GuestAtWork` in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc).
+**Tests.** `NorOneWhoseRacingTwinHasLessToDoForAMoment` and `GuestIsOverloaded` in [controller_test.cc](../src/protocol/flow/controller_test.cc), and `GuestAtWork` in [answer_guard_test.cc](../src/protocol/guards/answer_guard_test.cc).

@@ -12,6 +12,6 @@ That held only for one helper, since all waits for mutexes together counted as o
 
 **Cost.** A thread that really hangs is copied to the backup if that can't take over in time, or if it hangs just at a cut, within a second of a busy thread in the twin.
 
-**Test.** `ThatAreParkedAtAMutexEachCountAsIfTheySpun` in [`threads_test.cc`](../tests/guest/threads_test.cc). `PrimaryThatIsHeldAtACutStillDropsADeadBackup` and `HelperThreadThatHasJustSpunInTheTwinTooIsNoHang` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc). `test_helper_threads_that_spin_cost_no_failover_in_periodic_mode` in [`test_redis.py`](../tests/system/test_redis.py).
+**Test.** `ThatAreParkedAtAMutexEachCountAsIfTheySpun` in [`threads_test.cc`](../tests/guest/threads_test.cc). `PrimaryThatIsHeldAtACutStillDropsADeadBackup` and `HelperThreadThatHasJustSpunInTheTwinTooIsNoHang` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc). `test_helper_threads_that_spin_cost_no_failover_in_periodic_mode` in [`test_redis.py`](../tests/system/test_redis.py).
 
 Found by: outside testing.

@@ -8,6 +8,6 @@
 
 **Cost.** Clients wait for about 1 s. See also bug 40.
 
-**Test.** `AndGoesOnIfItsBackupCannotTakeOver` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `AndGoesOnIfItsBackupCannotTakeOver` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: outside testing.

@@ -35,4 +35,4 @@ To give up step 1 is `when_alone = "pause"`. Rule 20 asks nothing here, since no
 While it feeds a spare that has yet to be warm, the backup lets a stuck or slow guest of its primary's have 700 ms in all, and not 300. The primary says that it is sick as early as before, so it neither checkpoints nor drops its backup meanwhile.
 A true hang then stalls clients for 0.4 s more. A `guest_timeout_ms` below its default, as in the fast profile, is left as it is.
 
-**Tests.** `APrimaryThatIsSlowForAMomentKeepsItsCopyWhileTheSpareWarms` in [standby_test.cc](../src/protocol/replica/standby_test.cc) passes. `AndOneThatIsSlowForLonger` is the proof's case, and is expected to fail.
+**Tests.** `APrimaryThatIsSlowForAMomentKeepsItsCopyWhileTheSpareWarms` in [standby_test.cc](../src/protocol/roles/standby_test.cc) passes. `AndOneThatIsSlowForLonger` is the proof's case, and is expected to fail.

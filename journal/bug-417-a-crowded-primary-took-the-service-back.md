@@ -8,4 +8,4 @@ Found by: an outside script that limits the primary's packets and stops it now a
 **Fix.** A primary on trial counts as sick again. [The fix of bug 413](bug-413-a-wrong-verdict-let-a-faulty-winner-go-alone.md) now covers that seed, since its winner never welcomed the spare: its script passes with 100 seeds for each of the three lanes.
 Six more runs of the outside script lost nothing, which is too few to prove the fix. The three with storage still stalled clients for 2.3 to 3.6 s, and those without for 1.4 to 1.7.
 
-**Test.** `PrimaryLeftOutOnTrial.IsNotSummonedByASpareThatIsSlowToJoinItsSuccessor`, in [standby_test.cc](../src/protocol/replica/standby_test.cc).
+**Test.** `PrimaryLeftOutOnTrial.IsNotSummonedByASpareThatIsSlowToJoinItsSuccessor`, in [standby_test.cc](../src/protocol/roles/standby_test.cc).

@@ -8,6 +8,6 @@
 
 **Cost.** Such a request still costs one failover. A second, real hang within that minute is copied to the backup, unless it is [a deadlock](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md).
 
-**Test.** `RequestThatComputesForLongCostsOneFailoverAtMost` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `RequestThatComputesForLongCostsOneFailoverAtMost` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: outside testing.

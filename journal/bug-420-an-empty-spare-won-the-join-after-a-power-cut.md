@@ -16,4 +16,4 @@ Protection then took 60 s. It took 22 where the other replica won, and the targe
 
 **Cost.** If the other replica dies just then, protection comes 2 s later. If the primary admits nobody for all of the 2 s, the two race as before. The fix has not been run on separate machines.
 
-**Test.** `AfterAPowerCut` in [node_test.cc](../src/protocol/replica/node_test.cc).
+**Test.** `AfterAPowerCut` in [node_test.cc](../src/protocol/roles/node_test.cc).

@@ -36,4 +36,4 @@ Three ways were left, and [the fix of bug 600](bug-600-a-sick-primary-outlasted-
 
 A primary still goes alone if no join ends within 1.6 s, which rule 20 allows. A spare whose join moves, however slowly, keeps the link after a claim, since it can't be told from a sound one with a large image.
 
-**Tests.** `AndIfTheSpareCrawlsInItsJoin` in [scripted_test.cc](../tests/sim/scripted_test.cc). `APrimaryThatLearnsLateOfItsEvictionIsPairedWithAgain` and `APrimaryThatWasOnlyHeldUpIsPairedWithAgainThoughItsResyncIsSlow` in [standby_test.cc](../src/protocol/replica/standby_test.cc).
+**Tests.** `AndIfTheSpareCrawlsInItsJoin` in [scripted_test.cc](../tests/sim/scripted_test.cc). `APrimaryThatLearnsLateOfItsEvictionIsPairedWithAgain` and `APrimaryThatWasOnlyHeldUpIsPairedWithAgainThoughItsResyncIsSlow` in [standby_test.cc](../src/protocol/roles/standby_test.cc).

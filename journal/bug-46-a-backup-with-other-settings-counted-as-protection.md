@@ -7,7 +7,7 @@ A `when_alone = "pause"` that only the primary had was lost at a failover. The s
 
 **Cause.** Nothing compared the two machines' settings, and each routed by its own.
 
-**Fix.** The link's first messages carry [`Terms`](../src/protocol/replica/terms.h): the settings that the server or its operator relies on. A backup releases and routes by its primary's.
+**Fix.** The link's first messages carry [`Terms`](../src/protocol/link/terms.h): the settings that the server or its operator relies on. A backup releases and routes by its primary's.
 While they differ, the pair has the obstacle `unlike_settings`, with the keys in its note. It is not refused, since then no setting could be changed on a running pair: a takeover still works,
 and so does a switchover that is confirmed by `--yes`, or by stopping the primary.
 

@@ -9,7 +9,7 @@ As it wakes it is put out, because "the network had no room for a detour", thoug
 
 **Fix.** After half of it, the controller now goes by the earlier queue for one more heartbeat, by when they have all come.
 A first version left them out of the round trip. That hid a sudden queue for too long: one overload blamed the detour with 6 of 80 seeds, and now with none.
-`NorAreThoseOfAShorterPause` in [triage_test.cc](../src/protocol/replica/triage_test.cc) shows that.
+`NorAreThoseOfAShorterPause` in [triage_test.cc](../src/protocol/roles/triage_test.cc) shows that.
 
 **Open.** The script still fails with 1 of 1,500 seeds, and with 2 if the pause lasts only 1 ms. So the losses alone can make the network count as full. How they do was not traced.
 

@@ -11,4 +11,4 @@ A fleet's agent gives up its claim when a join of over 2 s has failed, and so de
 
 **Cost.** After a failed join, the only spare tries again up to 300 ms later than before. In a fleet, after a long one, it waits for the grace and 1 s.
 
-**Tests.** `StuckJoiner` in [test_fleet.py](../tests/system/test_fleet.py), and `NodeTest.JoinerIsGivenUpOnlyOnceItsCopyStandsStill` in [node_test.cc](../src/protocol/replica/node_test.cc).
+**Tests.** `StuckJoiner` in [test_fleet.py](../tests/system/test_fleet.py), and `NodeTest.JoinerIsGivenUpOnlyOnceItsCopyStandsStill` in [node_test.cc](../src/protocol/roles/node_test.cc).

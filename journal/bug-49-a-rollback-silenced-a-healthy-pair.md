@@ -10,4 +10,4 @@ Found by: outside testing.
 
 **Cost.** The record has a new field, `predecessors`, after a fresh start.
 
-**Tests.** `PausingPairTest` and `PairRepairsARollbackToTheHistoryThatItReplaced` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Tests.** `PausingPairTest` and `PairRepairsARollbackToTheHistoryThatItReplaced` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc).

@@ -8,6 +8,6 @@
 
 **Cost.** Each wakes every 15 ms, however slow its heartbeats.
 
-**Test.** `SlowHeartbeat.PrimaryThatIsCutOffFromClientsYields` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `SlowHeartbeat.PrimaryThatIsCutOffFromClientsYields` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: outside testing.

@@ -8,6 +8,6 @@
 
 **Cost.** A shorter setting has no effect.
 
-**Test.** `LeasesStillLastFromOneHeartbeatToTheNext` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `LeasesStillLastFromOneHeartbeatToTheNext` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: outside testing.

@@ -10,4 +10,4 @@ Found by: outside testing.
 
 **Cost.** None.
 
-**Tests.** `Commands` in [test_old_states.py](../tests/system/test_old_states.py); the two tests of replicas that are asked to end in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Tests.** `Commands` in [test_old_states.py](../tests/system/test_old_states.py); the two tests of replicas that are asked to end in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc).

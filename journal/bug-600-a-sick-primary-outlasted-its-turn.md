@@ -30,4 +30,4 @@ A spare that summons now withdraws first, which could overtake its hello, and th
 After a claim the sick old primary asked for the link at 250 ms, and in a tester's lab once got it while the spare was still starting its guest. It now waits for 400.
 The planted bug `window_ends_before_claim` shortened a margin that the overtime now covers, and `overtime_not_awaited` replaces it.
 
-**Tests.** `test_the_primarys_link_is_so_slow_that_the_verdict_comes_late` in [test_pair_rule.py](../tests/system/test_pair_rule.py), `StandbyBehindACutLink` in [standby_test.cc](../src/protocol/replica/standby_test.cc), and the planted bugs `overtime_not_awaited` and `joiner_keeps_the_link`.
+**Tests.** `test_the_primarys_link_is_so_slow_that_the_verdict_comes_late` in [test_pair_rule.py](../tests/system/test_pair_rule.py), `StandbyBehindACutLink` in [standby_test.cc](../src/protocol/roles/standby_test.cc), and the planted bugs `overtime_not_awaited` and `joiner_keeps_the_link`.

@@ -10,4 +10,4 @@ Found by: outside testing.
 
 Not built: to leave cuts for the disks unguarded. A hang would then reach both disks, and the first miscompare would still cost a failover.
 
-**Test.** `test_a_job_that_ends_later_on_the_primary_and_then_sleeps_costs_no_failover` in [test_threads.py](../tests/system/test_threads.py), and the last in [runaway_guard_test.cc](../src/protocol/replica/runaway_guard_test.cc).
+**Test.** `test_a_job_that_ends_later_on_the_primary_and_then_sleeps_costs_no_failover` in [test_threads.py](../tests/system/test_threads.py), and the last in [runaway_guard_test.cc](../src/protocol/guards/runaway_guard_test.cc).

@@ -8,4 +8,4 @@ Found by: outside testing.
 
 **Fix.** In [the new trial](a-crash-is-tried-by-splitting-its-input.md) only three crashes in a row with no input at all count against the state.
 
-**Test.** `GivesUpOnlyOnAStateThatCrashesWithNoInput` in [crash_trial_test.cc](../src/protocol/replica/crash_trial_test.cc), and `test_a_client_that_repeats_its_request_on_other_connections_has_no_state_given_up` in [test_crashes.py](../tests/system/test_crashes.py).
+**Test.** `GivesUpOnlyOnAStateThatCrashesWithNoInput` in [crash_trial_test.cc](../src/protocol/durable/crash_trial_test.cc), and `test_a_client_that_repeats_its_request_on_other_connections_has_no_state_given_up` in [test_crashes.py](../tests/system/test_crashes.py).

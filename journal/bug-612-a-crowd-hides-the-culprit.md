@@ -8,4 +8,4 @@ Found by: outside testing.
 
 **Fix.** In [the new trial](a-crash-is-tried-by-splitting-its-input.md) all senders are tried, those of the fatal batch first. Input that follows a fault never pushes out what came before.
 
-**Test.** `FindsEachCulpritInACrowdWithinFourReturns` and `BeginsWithTheBatchOfTheFaultHoweverMuchFollowedIt` in [crash_trial_test.cc](../src/protocol/replica/crash_trial_test.cc).
+**Test.** `FindsEachCulpritInACrowdWithinFourReturns` and `BeginsWithTheBatchOfTheFaultHoweverMuchFollowedIt` in [crash_trial_test.cc](../src/protocol/durable/crash_trial_test.cc).

@@ -8,4 +8,4 @@ Found by: outside testing.
 
 **Fix.** Each packet keeps the number of the batch in which it was last given, in a turn too. Those that the state has had are dropped.
 
-**Test.** `GivesNoDatagramThatTheStateHasHad` in [crash_trial_test.cc](../src/protocol/replica/crash_trial_test.cc).
+**Test.** `GivesNoDatagramThatTheStateHasHad` in [crash_trial_test.cc](../src/protocol/durable/crash_trial_test.cc).

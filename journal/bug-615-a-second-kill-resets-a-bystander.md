@@ -8,4 +8,4 @@ Found by: outside testing.
 
 **Fix.** In [the new trial](a-crash-is-tried-by-splitting-its-input.md) it takes three kills in one sender's own turn. The status is not `serving` until the trial is over.
 
-**Test.** `TakesThreeKillsInOneSendersTurnForAWantOfMemory` in [crash_trial_test.cc](../src/protocol/replica/crash_trial_test.cc).
+**Test.** `TakesThreeKillsInOneSendersTurnForAWantOfMemory` in [crash_trial_test.cc](../src/protocol/durable/crash_trial_test.cc).

@@ -8,4 +8,4 @@ Found by: outside testing.
 
 **Fix.** In [the new trial](a-crash-is-tried-by-splitting-its-input.md) the state runs with no input after each return, and a verdict waits for that.
 
-**Test.** `NorForOneThatAlsoComesWithNoInput` in [crash_trial_test.cc](../src/protocol/replica/crash_trial_test.cc).
+**Test.** `NorForOneThatAlsoComesWithNoInput` in [crash_trial_test.cc](../src/protocol/durable/crash_trial_test.cc).

@@ -8,4 +8,4 @@ Found by: outside testing.
 
 **Fix.** A backup keeps no trial of its own. In [the new trial](a-crash-is-tried-by-splitting-its-input.md) a primary whose guest dies hands the trial to its successor.
 
-**Test.** `LeavesNothingForALaterTakeover` and `HandsASuccessorOneTurnOfWhatItsStateLacks` in [crash_trial_test.cc](../src/protocol/replica/crash_trial_test.cc).
+**Test.** `LeavesNothingForALaterTakeover` and `HandsASuccessorOneTurnOfWhatItsStateLacks` in [crash_trial_test.cc](../src/protocol/durable/crash_trial_test.cc).

@@ -8,7 +8,7 @@
 
 **Cost.** The pair counts as unprotected until about 2 s after the loss has ended.
 
-**Test.** `BackupThatLosesFramesSendsByWayOfThePrimaryUntilItIsMended` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `BackupThatLosesFramesSendsByWayOfThePrimaryUntilItIsMended` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: outside testing.
 

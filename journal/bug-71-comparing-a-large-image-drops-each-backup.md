@@ -18,7 +18,7 @@ But a write that either missed would lose data, and neither such a kernel nor on
 **Cost.** After such drops, `protected` comes 4 s later, also where that backup turns out to last. The heartbeat has one more obstacle.
 
 **Tests.** `Overload.test_a_large_guest_keeps_its_backup_where_writes_are_found_by_comparing` in [test_overload.py](../tests/system/test_overload.py).
-`NodeTest.PairThatCannotKeepABackupSaysWhyAndIsNotProtectedUntilOneLasts` in [node_test.cc](../src/protocol/replica/node_test.cc) holds the status. Nothing in CI builds on Debian 13. In a fresh Debian 13.8, made by `debootstrap`, `./run build` succeeds.
+`NodeTest.PairThatCannotKeepABackupSaysWhyAndIsNotProtectedUntilOneLasts` in [node_test.cc](../src/protocol/roles/node_test.cc) holds the status. Nothing in CI builds on Debian 13. In a fresh Debian 13.8, made by `debootstrap`, `./run build` succeeds.
 
 **Later.** At `6b37c082` the same guest and load keep the backup, and the clients pay. With no fault they waited for 2.0 s without storage, and with storage gave up after 8 s. The status said `protected`, and gave no advice.
 The test still shows only the loss of the backup, with its shorter limits.

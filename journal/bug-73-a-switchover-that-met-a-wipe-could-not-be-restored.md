@@ -13,4 +13,4 @@ A pair still pauses if all of etcd is lost during a swap, until etcd is back.
 
 **Cost.** None.
 
-**Tests.** `SwitchoverThatMeetsAWipeIsRestoredWithItsConnections` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Tests.** `SwitchoverThatMeetsAWipeIsRestoredWithItsConnections` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc).

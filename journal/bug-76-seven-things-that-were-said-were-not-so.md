@@ -14,5 +14,5 @@ Found by: outside testing.
 
 **Cost.** A real skew is logged up to 2 s later. A spare without a shadow takes a whole resync, as its setting always promised.
 
-**Tests.** [status_test.cc](../src/protocol/replica/status_test.cc), `ColdSpare` in [test_warm_spare.py](../tests/system/test_warm_spare.py),
+**Tests.** [status_test.cc](../src/protocol/roles/status_test.cc), `ColdSpare` in [test_warm_spare.py](../tests/system/test_warm_spare.py),
 `test_a_reload_of_limits_reads_the_services_file` in [test_fleet.py](../tests/system/test_fleet.py), and `test_each_example_fits_what_init_writes_if_it_is_used_as_it_says` in [test_commands.py](../tests/system/test_commands.py).

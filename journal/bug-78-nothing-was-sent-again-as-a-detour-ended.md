@@ -11,4 +11,4 @@ and a sound backup was taken for mute and given a longer detour.
 
 **Cost.** One more resend of what is unacknowledged, at the end of each detour.
 
-**Test.** `NodeTest.AnswerThatADetourLostIsSentAgainAsThatEnds` in [node_test.cc](../src/protocol/replica/node_test.cc).
+**Test.** `NodeTest.AnswerThatADetourLostIsSentAgainAsThatEnds` in [node_test.cc](../src/protocol/roles/node_test.cc).

@@ -8,4 +8,4 @@ Found by: a review of the fix of [bug 603](bug-603-a-periodic-job-passes-for-a-h
 
 **Fix.** The excuse holds only once the batch in which the twin's job ended has been compared, and while no output differs. So it is only for checkpoints that stay aside.
 
-**Test.** The last in [runaway_guard_test.cc](../src/protocol/replica/runaway_guard_test.cc).
+**Test.** The last in [runaway_guard_test.cc](../src/protocol/guards/runaway_guard_test.cc).

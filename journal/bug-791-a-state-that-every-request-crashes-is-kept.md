@@ -20,4 +20,4 @@ That covers the controls that come to mind, since each only adds to X:
 
 `94e9f9b8` did restart such a state, by the rule that lost data. The changelog has the step for those who relied on that.
 
-**Test.** `AndOnOneThatEveryRequestCrashes` in [crash_trial_test.cc](../src/protocol/replica/crash_trial_test.cc) is expected to fail.
+**Test.** `AndOnOneThatEveryRequestCrashes` in [crash_trial_test.cc](../src/protocol/durable/crash_trial_test.cc) is expected to fail.

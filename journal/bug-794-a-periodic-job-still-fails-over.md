@@ -19,4 +19,4 @@ Its cuts are [in doubt](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md#do
 **What is left.** An answer may differ while only the primary is at its job. If the job then lasts for another 300 ms, the backup takes over. The twin stands at the cut, so nothing tells that job from a hang, as in [bug 225](one-large-write-cost-a-copy.md#a-long-request-in-periodic-mode-6).
 Each install brings the twins into step, so that takes a server whose answers differ only rarely.
 
-**Tests.** `Drift.OfAJobsTimerCostsNoFailover` and `EarlyJob` in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc).
+**Tests.** `Drift.OfAJobsTimerCostsNoFailover` and `EarlyJob` in [answer_guard_test.cc](../src/protocol/guards/answer_guard_test.cc).

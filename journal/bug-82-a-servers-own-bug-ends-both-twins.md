@@ -26,7 +26,7 @@ The disks have just such a state for the second case, so the service [comes back
 |---|---|
 | Reset every connection that had input in flight | At the main load that is hundreds of clients that did nothing wrong. Not built. |
 | Note those connections, and let their repeats in one at a time | Their timers have backed off by then, so the second crash could come seconds later, among other input. Not built. |
-| **Keep that input, and give it again ahead of any other, one connection for each checkpoint** | Chosen: [CrashTrial](../src/protocol/replica/crash_trial.h). It takes two recoveries, and a kill that doesn't recur resets nobody. |
+| **Keep that input, and give it again ahead of any other, one connection for each checkpoint** | Chosen: [CrashTrial](../src/protocol/durable/crash_trial.h). It takes two recoveries, and a kill that doesn't recur resets nobody. |
 
 A checkpoint may fall while the server is dying, as while Redis writes its crash report. The disks leave out one at which a fault's handler is running, or the last listener has just been closed.
 The tests' own server died of the RST, and so crashed for ever. Such a server was then given a FIN instead, but its client saw an orderly close, as if its request had been read. Now the RST follows that FIN in the same batch, and the FIN alone is the last resort.

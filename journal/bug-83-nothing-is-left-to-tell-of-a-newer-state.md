@@ -88,7 +88,7 @@ A replica of a pair asks one member for its status every 10 s, and after a gap e
 
 Before restoring etcd from a snapshot, stop any replica that has been out of touch since it was taken.
 
-**Tests.** `BackupServesNoOldStateEvenIfNothingIsLeftOfTheNewer` and `RevivalAtACopyTest.NorIfTheTwoShareNothing` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc) are expected to fail. The simulator counts such runs, and the model has `limit_any_snapshot`.
+**Tests.** `BackupServesNoOldStateEvenIfNothingIsLeftOfTheNewer` and `RevivalAtACopyTest.NorIfTheTwoShareNothing` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc) are expected to fail. The simulator counts such runs, and the model has `limit_any_snapshot`.
 The wait has `RestartedMembersTest` there, tests in [test_late_disks.py](../tests/system/test_late_disks.py), and `sim_catches_restarted_arbiter_believed`.
 The short gaps have `HoweverBrieflyItHasSleptIfTheArbiterWasRestarted` and the two after it, and `DecisiveWriteIsNotConfirmedByAnEtcdThatWasRestored`; the joiner has `JoinersAcksProveNothingOfALonePrimarysState`. The simulator runs that code, but has no check of its own for it.
 The table's rows have tests in the same file, in [etcd_test.cc](../src/io/etcd/etcd_test.cc) and in [test_old_states.py](../tests/system/test_old_states.py), and `sim_catches_later_record_forgotten`.

@@ -8,4 +8,4 @@ Fixed. Found by: writing [the model of the turns](the-gate-of-rule-25.md).
 
 **Fix.** It asks 150 ms before its turn.
 
-**Tests.** `AStandbyGetsItsTurnAlsoInTheShortWindowOfALateVerdict` in [standby_test.cc](../src/protocol/replica/standby_test.cc), and the model's mutant `STANDBY_ASKS_LATE`.
+**Tests.** `AStandbyGetsItsTurnAlsoInTheShortWindowOfALateVerdict` in [standby_test.cc](../src/protocol/roles/standby_test.cc), and the model's mutant `STANDBY_ASKS_LATE`.

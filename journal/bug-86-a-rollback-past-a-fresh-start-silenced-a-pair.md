@@ -16,4 +16,4 @@ A replica whose machine the record doesn't name still falls silent. To it the re
 
 **Cost.** See there.
 
-**Tests.** `PairRepairsARollbackToTheHistoryThatItReplaced` and the two after it in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Tests.** `PairRepairsARollbackToTheHistoryThatItReplaced` and the two after it in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc).

@@ -8,4 +8,4 @@ Found by: reading, during the fix of bug 250. It has not been shown on a real vi
 
 **Fix.** It compares first, and stays silent if a copy of it has written.
 
-**Test.** `ACopyThatIsPutOutBeforeItsFirstWriteDoesNotStandBy` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Test.** `ACopyThatIsPutOutBeforeItsFirstWriteDoesNotStandBy` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc).

@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `LonePrimaryWhoseGuestIsFrozenSaysThatItDoesNotServe` in [`triage_test.cc`](../src/protocol/replica/triage_test.cc).
+**Test.** `LonePrimaryWhoseGuestIsFrozenSaysThatItDoesNotServe` in [`triage_test.cc`](../src/protocol/roles/triage_test.cc).
 
 Found by: a tester of this round.

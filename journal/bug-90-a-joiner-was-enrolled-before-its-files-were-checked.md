@@ -10,6 +10,6 @@ The primary enrols a joiner only on an ack which says that its first install is 
 
 **Cost.** A pair is protected later, by the first install and up to one heartbeat. No message has changed. The host and the runtime share one more word.
 
-**Test.** `UnlikeJoiner` in [test_last_copy.py](../tests/system/test_last_copy.py); `JoinerStaysOutOfTheRecordUntilItHasCheckedItsFiles` in [node_test.cc](../src/protocol/replica/node_test.cc); the simulator, with `sim_catches_joiner_enrolled_unchecked`.
+**Test.** `UnlikeJoiner` in [test_last_copy.py](../tests/system/test_last_copy.py); `JoinerStaysOutOfTheRecordUntilItHasCheckedItsFiles` in [node_test.cc](../src/protocol/roles/node_test.cc); the simulator, with `sim_catches_joiner_enrolled_unchecked`.
 
 Found by: a tester of this round.

@@ -11,6 +11,6 @@ Found by: outside testing.
 | The file server counts no ticks while input is held back. | A dead machine would keep its locks through any overload, and an older runtime would keep the bug. |
 | **Signs wait behind nothing.** | Chosen. |
 
-**Fix.** [`Batcher`](../src/protocol/replica/batcher.h) keeps each mount's latest sign, and adds those to every batch that brings time. A sign is no suspect in a crash trial.
+**Fix.** [`Batcher`](../src/protocol/datapath/batcher.h) keeps each mount's latest sign, and adds those to every batch that brings time. A sign is no suspect in a crash trial.
 
 **Test.** `test_a_request_that_crashes_the_server_frees_no_lock` in [test_mount.py](../tests/system/test_mount.py).

@@ -8,4 +8,4 @@ Found by: outside testing, before its release.
 
 **Fix.** That excuse only lets the guest through the cut, which is then [in doubt](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md#doubt-never-overwrites). Nor does such a job pass for a helper that spins, as it could for a second.
 
-**Test.** `Runaway.NorIfItsTwinHasJustFinishedThatJob` in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc).
+**Test.** `Runaway.NorIfItsTwinHasJustFinishedThatJob` in [answer_guard_test.cc](../src/protocol/guards/answer_guard_test.cc).

@@ -16,4 +16,4 @@ The same 3,000 seeds then passed. To have the crashed machine tell its suspects 
 
 **Cost.** Those 30 ms, when a link fails but its control connection stays open. A message that takes longer still costs one more crash.
 
-**Tests.** `ClientsFinishSoonAfterARunOfCrashes` and `ATrialIsHandedOnWhicheverLaneEndsFirst` in [scripted_test.cc](../tests/sim/scripted_test.cc), and `ASuccessorThatDiesTooKeepsTheEvidence` in [crash_trial_test.cc](../src/protocol/replica/crash_trial_test.cc). No test reorders a real link's ends.
+**Tests.** `ClientsFinishSoonAfterARunOfCrashes` and `ATrialIsHandedOnWhicheverLaneEndsFirst` in [scripted_test.cc](../tests/sim/scripted_test.cc), and `ASuccessorThatDiesTooKeepsTheEvidence` in [crash_trial_test.cc](../src/protocol/durable/crash_trial_test.cc). No test reorders a real link's ends.

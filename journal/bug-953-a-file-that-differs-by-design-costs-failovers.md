@@ -8,4 +8,4 @@ Found by: outside testing of a fix of [bug 154](bug-154-a-dying-primary-was-copi
 
 **Fix.** It is not, for five minutes after files have differed while the primary dropped nobody. So only a close at the very first difference costs a failover, and in such a server a wrong file goes unnoticed.
 
-**Test.** `DroppedClient.NorIfTheFilesHaveDifferedWithoutHarm` in [answer_guard_test.cc](../src/protocol/replica/answer_guard_test.cc).
+**Test.** `DroppedClient.NorIfTheFilesHaveDifferedWithoutHarm` in [answer_guard_test.cc](../src/protocol/guards/answer_guard_test.cc).

@@ -6,7 +6,7 @@
 
 **Cause.** The second fix of bug 643 hurries the server's clock for two minutes, in which no packet comes.
 
-**Fix.** After a rehearsal that came to harm, the guest is rolled back and [rehearsed](../src/protocol/replica/rehearsal.h) again without the signal, from the same checkpoint. The signal is blamed unless that control ends as soon and with the same status, or is deaf or drops the client too.
+**Fix.** After a rehearsal that came to harm, the guest is rolled back and [rehearsed](../src/protocol/deploy/rehearsal.h) again without the signal, from the same checkpoint. The signal is blamed unless that control ends as soon and with the same status, or is deaf or drops the client too.
 Two commands would have been simpler, but they would start from two checkpoints, and a watchdog's time would differ between them.
 
 **Cost.** Clients wait for up to 0.5 s more after a rehearsal that came to harm. And a server that ends by itself hides an end that the signal would bring later, or in the same hurried step, which is an eighth of the time so far.

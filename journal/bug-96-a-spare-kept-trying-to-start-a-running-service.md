@@ -21,4 +21,4 @@ Its notice voids the permit, as is meant, since it has the state. Both machines 
 **Cost.** One more read of etcd in each of the agent's steps, while there is a permit. A spare looks for the permit's file ten times a second. A notice has one more field.
 A `create` that is killed just after it has written the record must be run again, with `--discard-state`.
 
-**Test.** `test_a_spare_drops_a_permit_to_start_a_service_that_another_has_started` in [test_fleet.py](../tests/system/test_fleet.py); `MachineThatWasPassedOverDoesNotStartEmptyAfterARollback` and the four after it in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc).
+**Test.** `test_a_spare_drops_a_permit_to_start_a_service_that_another_has_started` in [test_fleet.py](../tests/system/test_fleet.py); `MachineThatWasPassedOverDoesNotStartEmptyAfterARollback` and the four after it in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc).

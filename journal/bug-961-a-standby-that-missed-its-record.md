@@ -16,4 +16,4 @@ A later epoch at an etcd that is distrusted passes for another history, so only 
 
 The loser takes the record up only once its unanswered writes are given up, which takes 2 s, and not while `restore-record` is being run on it. An operator who came after 2 s and kept running that command on both got a revival in 34 of 500 runs. So the simulator's waits for 3 s.
 
-**Test.** `MissedStandbyTest` in [lost_record_test.cc](../src/protocol/replica/lost_record_test.cc); `sim_missed_standby` and `sim_catches_standby_keeps_earlier_record`.
+**Test.** `MissedStandbyTest` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc); `sim_missed_standby` and `sim_catches_standby_keeps_earlier_record`.

@@ -10,4 +10,4 @@ Found by: the simulator, once its arbiter could be down for seconds.
 
 **Cost.** None.
 
-**Test.** [service_clock_test.cc](../src/protocol/replica/service_clock_test.cc).
+**Test.** [service_clock_test.cc](../src/protocol/datapath/service_clock_test.cc).

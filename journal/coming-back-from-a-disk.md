@@ -7,7 +7,7 @@ The wait of 4 s has since lost its end: see [bug 211](bug-211-a-disk-that-has-lo
 **The claim is one swap, and needs no clock.** Nothing has left that a listed disk lacks, and the swap fails if anybody has written the record since it was read. The other disks stay listed until the winner has a checkpoint of its own epoch, so a second cut
 during a recovery loses nothing. The winner is then an ordinary promoted primary: its guest reports each connection and sends again what is unacknowledged. So the comparator's table need not be stored, only the offsets and [the RSTs](bug-176-a-power-cut-loses-a-reset.md).
 
-The rest of [Recovery](../src/protocol/replica/recovery.h) is for a disk or an arbiter that has forgotten something.
+The rest of [Recovery](../src/protocol/roles/recovery.h) is for a disk or an arbiter that has forgotten something.
 
 | | shown by |
 |---|---|

@@ -110,7 +110,7 @@ Ten pairs with 4 GiB each, two spares, one etcd cluster, and 40 client machines 
 | Their processors were not the builder's | [Masking](unlike-processors.md) | `UnlikeProcessors`, and [processor_test.cc](../tests/guest/processor_test.cc) |
 | The link's small packets filled the network | [Input gathers](gathering-input.md) | `SlowLink` |
 | Deltas took 480 Mbit/s | [Words, not lines](sending-words-not-lines.md) | [restorer_test.cc](../src/protocol/checkpoint/restorer_test.cc) |
-| A primary that heard nothing was replaced late | [Heartbeats say so](a-primary-that-cannot-hear.md) | `cut inbound` among [the single faults](../tests/system/test_faults_single.py), and [node_test.cc](../src/protocol/replica/node_test.cc) |
+| A primary that heard nothing was replaced late | [Heartbeats say so](a-primary-that-cannot-hear.md) | `cut inbound` among [the single faults](../tests/system/test_faults_single.py), and [node_test.cc](../src/protocol/roles/node_test.cc) |
 | Held answers overflowed a queue when released | [A setting paces them](pacing-a-release.md) | `PacedPort` in [packet_port_test.cc](../src/io/packet/packet_port_test.cc) |
 | The copy to a spare crowded clients out | [It gives way](a-copy-that-gives-way.md) | `SlowLink` |
 | An answer that was lost twice waited 1.7 s | [Repeats before backing off](when-the-network-is-full.md#repeating-a-lone-answer) | [tcp_test.cc](../tests/guest/tcp_test.cc) |

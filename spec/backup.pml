@@ -1,4 +1,4 @@
-/* protocol/replica/backup.cc, installer.cc and releaser.cc, and the backup's guest.
+/* protocol/roles/backup.cc, installer.cc and releaser.cc, and the backup's guest.
  *
  * Its lease lasts from its first commit until it withdraws or sees the link break, whatever its
  * primary does meanwhile. That is longer than any real one, so no promise rests on its ending. */

@@ -1,4 +1,4 @@
-/* protocol/replica/primary.cc, peer.cc, checkpointer.cc and replication_stream.cc. */
+/* protocol/roles/primary.cc, peer.cc, checkpointer.cc and replication_stream.cc. */
 
 #ifdef PERIODIC
 #define mirroring false

@@ -1,4 +1,4 @@
-/* protocol/replica/replay_log.cc, between a client, a network that floods, and the backup's guest.
+/* protocol/datapath/replay_log.cc, between a client, a network that floods, and the backup's guest.
  * README.md says what it stands for. A segment is its number, and the first is the SYN. */
 
 #define SEGMENTS 3

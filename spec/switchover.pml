@@ -1,4 +1,4 @@
-/* Both ends of protocol/replica/switchover.h. It happens once at most. After it the link has the
+/* Both ends of protocol/link/switchover.h. It happens once at most. After it the link has the
  * index of the old primary, and Promoted stands for the first heartbeat too. */
 
 #define exchanged(record) \

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "protocol/replica/own_disk.h"
+#include "protocol/durable/own_disk.h"
 #include "protocol/store/archive.h"
 
 namespace abreast::cli {

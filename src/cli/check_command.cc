@@ -15,7 +15,7 @@
 #include "io/launch/runtime_interface.h"
 #include "io/link/tls_context.h"
 #include "io/packet/interface.h"
-#include "protocol/replica/own_versions.h"
+#include "protocol/link/own_versions.h"
 #include "protocol/store/survey.h"
 
 namespace abreast::cli {

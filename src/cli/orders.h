@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "protocol/replica/build_trial.h"
+#include "protocol/deploy/build_trial.h"
 
 namespace abreast::cli {
 

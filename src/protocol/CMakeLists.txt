@@ -1,5 +1,5 @@
 # The folders that make up a replica. Every source in them is built, and every test is run.
-foreach(folder environment membership flow health egress replica)
+foreach(folder environment membership flow health egress link guards datapath durable deploy roles)
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc)
   list(APPEND replica_sources ${sources})
 endforeach()
@@ -9,6 +9,6 @@ list(FILTER replica_tests INCLUDE REGEX "_test.cc$")
 
 abreast_library(replica SOURCES ${replica_sources}
   USES lockstep memory store fmt::fmt nlohmann_json::nlohmann_json)
-set_source_files_properties(replica/own_versions.cc PROPERTIES
+set_source_files_properties(link/own_versions.cc PROPERTIES
   COMPILE_DEFINITIONS ABREAST_VERSION="${PROJECT_VERSION}")
 abreast_test(replica_test SOURCES ${replica_tests} USES scripted rapidcheck SHARDS 2)

@@ -1,7 +1,7 @@
 // An operator who deploys again and again, with builds of which many are faulty.
 #pragma once
 
-#include "protocol/replica/deploy.h"
+#include "protocol/deploy/deploy.h"
 #include "sim/signals.h"
 #include "sim/world.h"
 

@@ -3,7 +3,7 @@
 // host.cc is the process's life and its loop. host_calls.cc is what the node can ask of it.
 #pragma once
 
-#include "protocol/replica/node.h"
+#include "protocol/roles/node.h"
 #include "sim/copier.h"
 #include "sim/disk.h"
 #include "sim/feeder.h"

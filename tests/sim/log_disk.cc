@@ -1,6 +1,6 @@
 #include "sim/log_disk.h"
 
-#include "protocol/replica/log_entry.h"
+#include "protocol/durable/log_entry.h"
 #include "sim/host.h"
 
 namespace abreast::sim {

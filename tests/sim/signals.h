@@ -1,7 +1,7 @@
 // An operator who signals the server again and again, by the steps of `abreast signal`.
 #pragma once
 
-#include "protocol/replica/node.h"
+#include "protocol/roles/node.h"
 #include "sim/world.h"
 
 namespace abreast::sim {

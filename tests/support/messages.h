@@ -1,7 +1,7 @@
 // Messages between replicas, as bytes.
 #pragma once
 
-#include "protocol/replica/messages.h"
+#include "protocol/link/messages.h"
 
 namespace abreast::support {
 

@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-#include "protocol/replica/node.h"
+#include "protocol/roles/node.h"
 #include "support/echo_guest.h"
 #include "support/scripted_arbiter.h"
 

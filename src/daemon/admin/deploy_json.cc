@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "base/json_text.h"
-#include "protocol/replica/service_json.h"
+#include "protocol/link/service_json.h"
 
 namespace abreast::replica {
 

@@ -1,7 +1,7 @@
 // A deploy on the admin socket: the command that begins one, and the answer that tells of it.
 #pragma once
 
-#include "protocol/replica/deploy.h"
+#include "protocol/deploy/deploy.h"
 
 namespace abreast::admin {
 

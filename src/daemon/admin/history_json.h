@@ -1,9 +1,9 @@
 // The admin socket's answers about the past. docs/configuration.md lists the fields.
 #pragma once
 
+#include "protocol/link/miscompares.h"
+#include "protocol/link/switchover.h"
 #include "protocol/membership/history.h"
-#include "protocol/replica/miscompares.h"
-#include "protocol/replica/switchover.h"
 
 namespace abreast::admin {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/replica/status.h"
+#include "protocol/link/status.h"
 
 namespace abreast::admin {
 

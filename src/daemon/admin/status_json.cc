@@ -6,7 +6,7 @@
 
 #include "daemon/admin/limit_warning.h"
 #include "daemon/admin/risks.h"
-#include "protocol/replica/own_versions.h"
+#include "protocol/link/own_versions.h"
 
 namespace abreast::admin {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "io/launch/guest_process.h"
-#include "protocol/replica/status.h"
+#include "protocol/link/status.h"
 
 namespace abreast::admin {
 

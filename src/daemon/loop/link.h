@@ -8,7 +8,7 @@
 #include "io/dirty/image_thread.h"
 #include "io/link/link_broker.h"
 #include "io/mount/mount_gateway.h"
-#include "protocol/replica/node.h"
+#include "protocol/roles/node.h"
 
 namespace abreast::daemon {
 

@@ -8,7 +8,7 @@
 
 #include "config/config.h"
 #include "io/etcd/etcd_worker.h"
-#include "protocol/replica/node.h"
+#include "protocol/roles/node.h"
 
 namespace abreast::daemon {
 

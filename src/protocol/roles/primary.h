@@ -1,0 +1,290 @@
+// The replica that clients send to. It numbers their input, and streams that and its guest's output
+// to the backup, which compares and releases. While it has no backup it releases by itself. It
+// finds itself a backup, and drops one that fails.
+#pragma once
+
+#include "protocol/datapath/checkpointer.h"
+#include "protocol/datapath/hold_timer.h"
+#include "protocol/datapath/replication_stream.h"
+#include "protocol/durable/input_log.h"
+#include "protocol/egress/rto_recovery.h"
+#include "protocol/guards/runaway_guard.h"
+#include "protocol/guards/suspicion.h"
+#include "protocol/health/dial_back.h"
+#include "protocol/health/parting.h"
+#include "protocol/health/way_changes.h"
+#include "protocol/roles/role.h"
+
+namespace abreast::replica {
+
+class Primary : public Role {
+ public:
+  // The session's record names this replica, or is at epoch 0 and the guest is about to start
+  // empty.
+  explicit Primary(Replica& replica);
+  ~Primary() override;
+
+  Time advance() override;
+  bool wants_packets() override;
+  bool awaits_probes() const override;
+  void on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
+                 Duration waited) override;
+  void on_guest_output(const Output& output) override;
+  void on_guest_consumed(const wire::Consumed& consumed) override;
+  void on_guest_parked() override;
+  void on_guest_question(const wire::FileQuestion& question) override;
+  void on_guest_lost(const std::string& how) override;
+  bool accepts_link() const override;
+  void on_link_up() override;
+  void on_link_down(const std::string& reason) override;
+  bool on_message(const Message& message) override;
+  void on_image(ImageEvent event, uint64_t checkpoint) override;
+  void on_testimony(const Testimony& testimony) override;
+  void testify(Testimony& own) const override {
+    own.has_joiner = peer_ && is_pairing();
+    own.is_deaf = !is_listening_;
+  }
+  bool prepare_to_revive() override;
+  bool request_checkpoint(Overwrite overwrite) override;
+  bool give(const wire::Order& order) override;
+  bool forgo_checkpoints() override { return backups_tenure_ == Tenure::kEnding && !paused(); }
+  std::optional<std::string> request_deploy(const DeployOrder& order) override;
+  bool may_end() const override;
+  Obstacle obstacle() const override;
+  std::optional<Cause> cause_of_trial() const override { return controller_.backup_is_on_trial(); }
+  void describe(Status& status) const override;
+
+ private:
+  enum class SwitchoverPhase { kNone, kPaused, kDemoted };
+  enum class SaveStep { kIdle, kParking, kCapturing };  // of a checkpoint that no backup gets
+  enum class Tenure {
+    kWelcome,
+    kEnding,  // its lease is being taken back, so that it can be dropped
+  };
+
+  // The data path, in primary.cc.
+
+  // Input, heartbeats and checkpoints. Those that give a time say when to call again at the latest.
+  bool is_pushed_back() const;
+  bool takes_input() const;
+  Time next_tick() const;
+  void issue_input(bool may_cut);
+  void issue_batch(uint8_t flags, Batcher::Brings brings = Batcher::Brings::kAll);
+  Time send_heartbeat();
+  void start_checkpointer(Checkpointer::Start start);
+  Time keep_checkpoints();
+  bool wants_cut() const;
+  void cut();
+  bool twin_may_rest() const;
+  bool twin_rests() const { return checkpointer_ && checkpointer_->twin_rests(); }
+
+  // Output: releasing it, or following the backup as that does.
+  bool has_cut() const { return checkpointer_ && checkpointer_->last_cut() > 0; }
+  bool is_resending() const { return owed_batch_ || guest_.consumed() < resend_batch_; }
+  Time release();
+  void copy_table_ahead();
+  void stop_releasing();
+  void repeat_resets();
+  void resume_releasing();
+  void note_released();
+  bool output_flows() const;
+  size_t held_bytes() const;
+  void on_ack(const HeartbeatAck& ack);
+  bool on_progress(const Progress& progress);
+  bool on_detour(const Detour& detour);
+  void note_miscompares(const Divergences& found);
+
+  // Storage, in primary_storage.cc.
+  void keep_disks();
+  void update_clearance();
+  void meet_partners_disk();
+  void send_clearance();
+  void change_disks();
+  bool may_replace_for_disk() const;
+  Time next_save() const;
+  Time keep_saving();
+  bool saves_alone() const;
+  bool wants_cut_alone() const;
+  void cut_alone();
+  bool save_alone();
+  void end_save();
+  void restart_saving();
+  void watch_for_death(const wire::Consumed& consumed);
+  void log_batch(const wire::Consumed& consumed);
+  bool output_leaves_by_log() const;
+  void try_next_suspect();
+  void tell_of_convictions();
+  void hand_on(const CrashTrial& trial);
+  void foresee_crash(bool handles_fault);
+  // For how long output has waited for the disks, since they last got any further.
+  Duration disk_wait() const { return replica_.clocks.awake - cleared_at_; }
+  Obstacle disks_obstacle() const;
+  void describe_disks(Status& status) const;
+
+  // A deploy, in primary_deploy.cc.
+  Time keep_deploy();
+  std::optional<std::string> hindrance_to_deploy() const;
+  void offer_release();
+  void on_release_answer(const ReleaseAnswer& answer);
+  void cut_for_deploy();
+  void note_cut_for_deploy();
+  void begin_trial();
+  Time keep_trial();
+  void accept_release();
+  void give_up_deploy(const std::string& sentence);
+  void let_guest_go();
+
+  // Authority, in primary_authority.cc: the record, and leases.
+  void keep_authority();
+  void keep_session();
+  void claim_first_epoch();
+  bool joiner_keeps_spare_out() const;
+  bool join_stands_still() const;
+  void end_joiners_turn();
+  void keep_joiner();
+  void keep_backup();
+  void repair_rollback();
+  void drop_peer();
+  std::optional<std::string> peer_fault() const;
+  Time arbiter_allows_until() const;
+  Time lease_until() const;
+  Time grant_until() const;
+  // It has put its partner out, and may release nothing until it has another or goes alone.
+  bool is_pairing() const { return session_.record().standby.has_value(); }
+  void note_spare(const HeartbeatAck& ack);
+  bool standby_writes() const { return session_.lonely_writes() < tuning::kWritesMissedByTheDead; }
+  bool pair_may_yet_form() const;
+  void go_alone_if_due();
+  bool lets_joiner_cut() const;
+  Duration touch_interval() const;
+  // Clients wait for the resync while it pairs.
+  checkpoint::Throttle resync_throttle() const {
+    return is_pairing() ? checkpoint::Throttle::kNone : controller_.resync_throttle();
+  }
+  bool started() const { return guest_.consumed() >= first_batch_; }
+  // A server that was started anew may yet fail to, and the disks have the old one until a
+  // checkpoint replaces that. One that dials, or takes very long, may be waiting for its output to
+  // leave.
+  bool keeps_way_back() const {
+    return !has_listened_ && !has_dialled_ && first_epoch_ != 0 &&
+           replica_.clocks.awake < way_back_ends_at_;
+  }
+  bool serving() const { return replica_.egress.may_release() && started() && has_listened_; }
+
+  // Health, in primary_health.cc.
+  void bear_pauses();
+  void examine();
+  Time probe_paths();
+  Time probe_gateway();
+  void hear_backups_health(const HeartbeatAck& ack);
+  void watch_packet(const wire::Segment& segment);
+  void read_processor_time();
+  Readings readings() const;
+  Time probe_delivery();
+  DeliveryProbe::Situation delivery_situation() const;
+  std::optional<Triage::Symptoms> symptoms() const;
+  Health health() const { return triage_.primarys_health(); }
+  bool is_in_step() const override;
+  Time lagged_at() const override { return controller_.lagged_at(); }
+  Obstacle own_obstacle() const;
+  void vouch_for_itself();  // see CrossCheck
+  bool is_not_the_one_to_lose_ip() const;
+  // Where clients are told to send.
+  void announce();
+  Hearing hearing() const;
+
+  // A switchover, in primary_authority.cc too: see switchover.h.
+  bool paused() const { return switchover_phase_ != SwitchoverPhase::kNone; }
+  void inherit(const InheritedLink& link);
+  bool wants_switchover() const;
+  bool may_switch_over() const;
+  void demote_if_still();
+  bool on_promoted(const Promoted& promoted);
+  void step_down();
+
+  Guest& guest_;
+  ArbiterSession& session_;
+  Deploy& deploy_ = replica_.deploy;
+  Triage& triage_ = replica_.health.triage;
+  Batcher batcher_;
+  Controller controller_{replica_.settings};
+  // While the backup releases, this follows the primary's own streams, ready to take that back.
+  lockstep::Comparator& comparator_;
+  RtoRecovery rto_recovery_{comparator_, replica_.primary_heard_at};
+  DeliveryProbe delivery_probe_{random_number(replica_.environment)};
+  WayChanges way_changes_;
+  Parting backups_parting_{replica_.settings.guest_timeout};
+  std::optional<Peer> peer_;
+  std::optional<Checkpointer> checkpointer_;  // once the peer has said hello
+  std::optional<ReplicationStream> stream_;   // likewise
+  std::optional<DialBack> dial_back_;         // likewise
+  Checkpointer::Counts counts_;
+  Histogram backup_lag_;
+  HoldTimer hold_timer_;
+  std::optional<TakeoverWatch> takeover_;
+  uint64_t answers_ = 0;  // see Readings
+  wire::Tuple answered_;
+  RunawayGuard runaway_guard_{replica_.environment, replica_.clocks, session_.record(),
+                              replica_.settings};
+
+  DiskRoll disks_{replica_.self, guest_.last_fed(), replica_.clocks.now};
+  std::optional<Clearance> sent_clearance_;
+  InputLog input_log_{replica_.environment, replica_.disk, replica_.settings.logs_input};
+  MiscompareRate miscompare_rate_;
+  wire::Repeats sent_repeats_ = wire::Repeats::kNever;
+  std::optional<Time> disks_wanted_since_;
+  uint64_t cleared_batch_ = 0;
+  uint64_t last_orders_batch_ = 0;
+  Time cleared_at_ = replica_.clocks.awake;
+  SaveStep save_step_ = SaveStep::kIdle;
+  bool save_is_requested_ = false;
+  bool is_replacing_backup_ = false;
+  bool is_listening_ = false;
+  bool handles_fault_ = false;
+  bool has_handed_on_trial_ = false;
+  uint64_t told_convictions_ = 0;
+  Time listened_at_ = Time::min();  // by the awake clock
+  Time may_save_at_ = Time::min();
+  Cut last_cut_;  // of either kind
+  Time last_cut_at_ = Time::min();
+
+  const uint64_t first_epoch_ = session_.record().epoch;
+  const uint64_t first_batch_;
+  bool founding_;
+  bool has_listened_;
+  bool has_dialled_ = false;  // or sent a datagram, before it listened
+  static constexpr Duration kServerListensWithin = 20s;
+  Time way_back_ends_at_ = replica_.clocks.awake + kServerListensWithin;
+  bool knows_table_;  // or the guest has been asked to report every connection
+  wire::FileAnswer file_answer_;
+  bool has_new_answer_ = false;  // which no batch has had yet
+  // The flags of a batch that must go ahead of any more input, once there is a lease.
+  std::optional<uint8_t> owed_batch_ = wire::Batch::kResend;
+  uint64_t resend_batch_ = 0;
+  Time next_table_copy_{};
+  std::optional<Duration> guest_ran_;
+  Duration copier_ran_{};
+  Time guest_ran_read_at_ = Time::min();
+  Time guest_consumed_at_{};  // by the awake clock
+  Time took_input_at_ = replica_.clocks.now;
+  Time released_at_ = replica_.primary_heard_at;  // when output was last known to be leaving
+  uint64_t backups_held_bytes_ = 0;
+  bool backup_was_silent_ = false;
+  bool is_proven_well_ = false;
+  Suspicion suspicion_;
+  uint64_t miscompares_ = 0;
+  Time rests_until_ = Time::min();  // see tuning::kRestAfterFailedPairing
+  Tenure backups_tenure_ = Tenure::kWelcome;
+  // Its first checkpoint, by its own word. Only then does it know whether it is a twin.
+  bool joiner_has_installed_ = false;
+  Health last_ailment_ = Health::kHealthy;  // that its heartbeats have told of
+  // Until the last frame that this machine released has left it, a joiner gets no lease.
+  bool is_releasing_ = true;
+  SwitchoverPhase switchover_phase_ = SwitchoverPhase::kNone;
+  Time unshared_at_{};  // when it last announced its own MAC address
+  Hearing logged_hearing_ = Hearing::kAll;
+  Demoted demoted_;
+  std::string note_;
+};
+
+}  // namespace abreast::replica

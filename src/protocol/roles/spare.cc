@@ -1,0 +1,533 @@
+#include "protocol/roles/spare.h"
+
+#include <fmt/core.h>
+
+#include "protocol/flow/tuning.h"
+
+namespace abreast::replica {
+namespace {
+
+constexpr Duration kReadEvery = 100ms;
+// Clients wait while a primary pairs, and a warm spare is the last to hear that its source has
+// died.
+constexpr Duration kWarmSpareReadsEvery = 40ms;
+constexpr Duration kReadWhilePairingEvery = 15ms;
+constexpr Duration kCopyReadsEvery = 1s;  // its agent watches for places
+constexpr Duration kArbiterIsLostAfter = 3 * kCopyReadsEvery;
+// Living replicas keep writing their record.
+constexpr int kTouchesMissedByTheDead = 3;
+constexpr Duration kLeastSilenceOfTheDead = 2s;
+constexpr Duration kWelcomeWithin = 4s;
+// A backup that refuses is feeding another spare, most likely for good.
+constexpr Duration kAskForFeedEvery = 1s;
+constexpr Duration kAskAgainIfUnlike = 10s;
+// What is known of another spare's feed is believed for this long.
+constexpr Duration kOtherSpareIsWarmFor = 3s;
+// That spare reads the record a few times meanwhile, so if it has not joined by then, it won't.
+constexpr Duration kWarmSpareJoinsWithin = 500ms;
+// After a power cut, the other machine whose disk counted has read it, and has little to be sent.
+// A primary that has just come back may turn everyone away at first.
+constexpr Duration kOtherDiskJoinsWithin = 2s;
+constexpr Duration kCopyOutlastsJoinsFor = 10s;
+
+}  // namespace
+
+// All but the guest's process, and the member that this machine is.
+static void give_up_place(Replica& replica) {
+  replica.egress.silence();
+  replica.egress.forget_clock();
+  replica.health.gateway_probe.forget();
+  replica.environment.hang_up();
+  replica.switchover.fail("this replica lost its place in the pair");
+  replica.session.reset();
+  replica.guest.reset();
+  replica.kept_guest.reset();
+  replica.forget_spare();
+  replica.outflow.discard();
+  replica.comparator.reset();
+  replica.recent_resets = {};
+  replica.secret = {};
+  replica.service_clock = {};
+  replica.disk.start_over();
+  replica.deploy.output.clear();
+  replica.follower.forget();
+}
+
+Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_request_id + 1) {
+  give_up_place(replica);
+  replica.self = {replica.settings.name, replica.settings.link_address,
+                  random_number(replica.environment), replica.settings.host};
+  replica.environment.start_guest();
+}
+
+// Joins that keep failing may be the guest's fault, so in the end there is a new one.
+bool Spare::may_resume() const {
+  return replica_.clocks.now < copy_advanced_at_ + kCopyOutlastsJoinsFor;
+}
+
+bool Spare::resume() {
+  if (!may_resume()) return false;
+  give_up_place(replica_);
+  replica_.guest.emplace(replica_.environment, replica_.environment, replica_.secret,
+                         replica_.settings.max_connections);
+  stay();
+  first_request_id_ = replica_.last_request_id + 1;
+  arbiter_heard_at_ = replica_.clocks.awake;
+  read_at_ = Time::min();
+  record_.reset();
+  call_.reset();
+  return true;
+}
+
+Time Spare::advance() {
+  Time now = replica_.clocks.now;
+  if (call_ && now > call_->heard_at + std::max(kWelcomeWithin, checkpoint::kFeedSilenceLimit))
+    on_link_down(call_->stage == Call::Stage::kFed ? "it was silent" : "it did not answer");
+  if (is_being_fed() && replica_.environment.certificate_has_expired())
+    on_link_down("this machine's certificate has expired, and so it could not join");
+  const Duration read_every = this->read_every();
+  summon_if_due();
+  if (now >= read_at_ + read_every) read_record();
+  if (is_fed_without_arbiter() && now >= next_question_) {
+    next_question_ = now + kAskForFeedEvery;
+    replica_.environment.ask_machine(++replica_.last_request_id, call_->source->address);
+  }
+  answer_release_offer();
+  recover();
+  if (replica_.health.triage.is_fit_to_join()) return read_at_ + read_every;
+  // It goes on measuring, and a pause shows only in a round that comes late.
+  return std::min(replica_.health.gateway_probe.probe(), now + kDefaultHeartbeat);
+}
+
+bool Spare::is_fed_without_arbiter() const {
+  return is_being_fed() && replica_.clocks.awake > arbiter_heard_at_ + kArbiterIsLostAfter;
+}
+
+// A spare learns of a place only from the arbiter. If its source hears that and it doesn't, the
+// pair must not count on it. Its copy stays, and the arbiter's next answer has it fed again.
+void Spare::on_testimony(const Testimony& testimony) {
+  recovery_.on_testimony(testimony);
+  if (is_fed_without_arbiter() && testimony.witness == call_->source && testimony.is_protected)
+    on_link_down("this machine can't reach etcd, and so could not join");
+}
+
+void Spare::recover() {
+  recovery_.advance();
+  if (!recovery_.note().empty()) set_note(recovery_.note());
+  if (recovery_.step() == Recovery::Step::kFailed)
+    return become(RoleName::kSpare, "Starting another guest.");
+  if (recovery_.step() != Recovery::Step::kReady || !replica_.guest) return;
+  const ServiceDescription& service = recovery_.service();
+  if (guest_is_overwritten_)
+    return become(RoleName::kSpare, "Throwing away the copy, to load the service from the disk.");
+  // The next spare's guest is of that release from its start.
+  if (!takes_up_release(service.fingerprint, "") || guest_is_overwritten_) return;
+  if (starts_guest_like(service.fingerprint, replica_.settings.mode)) return;
+  if (auto obstacle = obstacle_to_twin(service.fingerprint, replica_.settings.mode))
+    return recovery_.refuse(
+        fmt::format("This machine cannot run what it has stored: {}.", *obstacle));
+  hang_up();
+  recovery_.load();
+}
+
+Duration Spare::read_every() {
+  if (replica_.only_keeps_copy) return kCopyReadsEvery;
+  if (record_ && replica_.summoner.is_urgent(*record_)) return kReadWhilePairingEvery;
+  return warmth() == Warmth::kWarm ? kWarmSpareReadsEvery : kReadEvery;
+}
+
+// A cold spare that the primary has turned away knows only that another was quicker.
+void Spare::summon_if_due() {
+  if (!record_ || !record_->standby ||
+      replica_.join_epoch.value_or(record_->epoch) != record_->epoch)
+    return;
+  if (turned_away_in_epoch_ == record_->epoch && copy_advanced_at_ == Time::min()) return;
+  if (defers_to_warm_spare() || record_->standby->member.shares_host_with(replica_.self)) return;
+  if (!replica_.summoner.advance(*record_, /*has_welcomed=*/false)) return;
+  replica_.summoner.dial(*record_);
+  call_ = Call{.heard_at = replica_.clocks.now, .epoch = record_->epoch, .summons = true};
+}
+
+void Spare::read_record() {
+  read_at_ = replica_.clocks.now;
+  const uint64_t id = ++replica_.last_request_id;
+  const std::optional<uint64_t> permit = replica_.environment.permit();
+  if (std::exchange(permit_, permit) != permit) first_read_with_permit_ = id;
+  first_read_with_notices_ =
+      recovery_.wants_notices() ? std::min(first_read_with_notices_, id) : UINT64_MAX;
+  replica_.environment.ask_arbiter(
+      {.id = id, .wants_notices = permit || recovery_.wants_notices()});
+}
+
+void Spare::on_arbiter_reply(const ArbiterReply& reply) {
+  if (reply.id < first_request_id_) return;
+  if (recovery_.on_reply(reply)) {
+    if (recovery_.step() != Recovery::Step::kWon) return;
+    return become(RoleName::kPrimary, fmt::format("Serving from this machine's disk, in epoch {}.",
+                                                  replica_.session->record().epoch));
+  }
+  if (reply.outcome == ArbiterReply::Outcome::kUnknown) return set_note("The arbiter is silent.");
+  arbiter_heard_at_ = replica_.clocks.awake;
+  const std::optional<Record> last = std::exchange(record_, decode_record(reply.text.value_or("")));
+  const std::optional<Record>& seen = replica_.canvass.latest_seen();
+  if (!record_ && seen && !seen->disks.empty()) {
+    return set_note(
+        "The arbiter no longer has the record of this pair: run `abreast restore-record` on its "
+        "primary. If no machine is one, start them all and run it on any: the disks have the "
+        "state.");
+  }
+  if (!record_) {
+    return set_note(
+        replica_.canvass.acquaintances().empty()
+            ? "The arbiter has no record of this pair: run `abreast restore-record` on its "
+              "primary, "
+              "if it has one, or `abreast create` for a new service."
+            : "The arbiter no longer has the record of this pair: run `abreast restore-record` on "
+              "its primary. If no machine is one, see the runbook.");
+  }
+  replica_.canvass.meet(*record_, /*is_in_use=*/record_ == last && reply.version > version_);
+  recovery_.on_record(*record_, reply, reply.id >= first_read_with_notices_);
+  if (permit_ && reply.id >= first_read_with_permit_) forget_void_permit(*record_, reply);
+  if (std::exchange(version_, reply.version) != reply.version) written_at_ = replica_.clocks.now;
+  if (is_being_fed() && call_->source != record_->backup) hang_up();
+  if (call_ && !call_->source && call_->epoch < record_->epoch) hang_up();
+  if (record_->backup) {
+    place_open_since_.reset();
+  } else if (!place_open_since_) {
+    place_open_since_ = replica_.clocks.now;
+  }
+  if (recovery_.service_is_down() && record_->disks.size() > 1 &&
+      record_->disk_of(replica_.settings.name) == nullptr && copy_advanced_at_ == Time::min())
+    defers_to_disk_until_ = replica_.clocks.now + kOtherDiskJoinsWithin;
+  if (recovery_.service_is_down() || recovery_.is_under_way()) return;
+  if (awaits_release()) return;
+  if (replica_.guest && (!call_ || is_being_fed())) look_for_place(*record_, reply.version);
+}
+
+// A rollback of the arbiter could bring back the record that the permit was given for. If one has,
+// the replicas that came after that record have found it, and say so.
+void Spare::forget_void_permit(const Record& record, const ArbiterReply& reply) {
+  const auto is_of_later_history = [&](const std::string& text) {
+    const std::optional<Testimony> notice = decode_testimony(text);
+    return notice && notice->record && notice->found == record && !record.replaces(*notice->record);
+  };
+  const bool is_awaited = record.lineage == permit_ && record.epoch == 0 &&
+                          std::ranges::none_of(reply.notices, is_of_later_history);
+  if (is_awaited || replica_.environment.permit() != permit_) return;
+  replica_.environment.started_empty();
+  replica_.environment.log("This machine is no longer to start the service empty: it has gone on.");
+}
+
+void Spare::look_for_place(const Record& record, int64_t version) {
+  bool names_us = record.primary.name == replica_.settings.name;
+  if (record.epoch == 0 && names_us && !replica_.only_keeps_copy &&
+      replica_.environment.may_start_empty(record.lineage)) {
+    start_empty(record, version);
+  } else if (record.epoch == 0 && names_us) {
+    set_note(
+        "This machine has no permit to start the service empty. If etcd has been rolled back, run "
+        "`abreast restore-record` on the primary. If no machine is one, `abreast create "
+        "--discard-state` gives a new permit.");
+  } else if (names_us && record.standby) {
+    set_note(fmt::format("Waiting for {} to take over.", record.standby->member.name));
+  } else if (names_us && !record.backup && !record.disks.empty()) {
+    set_note("This machine was the last primary. Waiting to see whether the service is down.");
+  } else if (names_us && !record.backup) {
+    set_note(
+        "The service's state was only on this machine, and is lost, unless etcd has been rolled "
+        "back: then run `abreast restore-record` on the primary. If no machine is one, `abreast "
+        "create --discard-state` starts it empty.");
+  } else if (record.epoch == 0) {
+    set_note(fmt::format("Waiting for {} to start the service.", record.primary.name));
+  } else if (record.backup) {
+    look_for_feed(record);
+  } else if (record.primary.shares_host_with(replica_.self)) {
+    set_note(fmt::format("The primary is on this host too, {}.", replica_.self.host));
+  } else if (replica_.join_epoch.value_or(record.epoch) != record.epoch) {
+    note_ = "Waiting for a claim to the empty place.";
+  } else if (!record.standby && !replica_.health.triage.is_fit_to_join()) {
+    set_note("Waiting to join, since this machine is losing frames or keeps standing still.");
+  } else if (!record.standby && replica_.clocks.now < defers_to_disk_until_) {
+    set_note("Waiting to join, since another machine has the state on its disk.");
+  } else if (replica_.settings.mode != Mode::kSolo && !defers_to_warm_spare() &&
+             ((replica_.summoner.is_urgent(record) &&
+               replica_.join_failed_in_epoch != record.epoch) ||
+              replica_.clocks.now >= replica_.join_failed_at + tuning::kFailedJoinerDefersFor)) {
+    dial(record.primary.address, std::nullopt);
+  }
+}
+
+void Spare::look_for_feed(const Record& record) {
+  const Member& backup = record.backup.value();
+  if (call_ && call_->stage == Call::Stage::kFed) {
+    return set_note(fmt::format("Keeping a copy of the image, fed by {}.", backup.name));
+  }
+  set_note(unlike_pair_.value_or(note_on_pair(record)));
+  // A record that names this machine is about to change.
+  const std::string& name = replica_.settings.name;
+  const bool may_be_fed =
+      replica_.join_epoch ? replica_.only_keeps_copy : replica_.settings.warm_spare;
+  if (call_ || record.primary.name == name || backup.name == name) return;
+  if (may_be_fed && replica_.clocks.now >= next_feed_dial_) dial(backup.address, backup);
+  // It kept what it had as a replica, to take its place again sooner. Now another has that.
+  if (!replica_.settings.warm_spare && !std::exchange(shadow_is_discarded_, true))
+    replica_.environment.discard_shadow();
+}
+
+std::string Spare::note_on_pair(const Record& record) const {
+  const std::string both =
+      fmt::format("{} and {}", record.primary.name, record.backup.value().name);
+  const Duration patience =
+      std::max(kLeastSilenceOfTheDead, kTouchesMissedByTheDead * replica_.settings.touch_interval);
+  if (replica_.clocks.now < written_at_ + patience) return fmt::format("Standing by for {}.", both);
+  return fmt::format(
+      "The record names {}, but neither is writing to it. If both have lost their state, only "
+      "`abreast create --discard-state` starts the service again, empty.",
+      both);
+}
+
+bool Spare::defers_to_warm_spare() const {
+  if (replica_.join_epoch) return false;  // a fleet's claims have settled that
+  const Time opened_at = place_open_since_.value_or(Time{});
+  // It may be the warm one itself, and have been turned away by a backup that was about to leave.
+  if (opened_at < copy_advanced_at_ + kOtherSpareIsWarmFor) return false;
+  return opened_at < replica_.other_spare_fed_at + kOtherSpareIsWarmFor &&
+         replica_.clocks.now < opened_at + kWarmSpareJoinsWithin;
+}
+
+void Spare::dial(const std::string& address, std::optional<Member> source) {
+  call_ = Call{
+      .source = std::move(source), .heard_at = replica_.clocks.now, .epoch = record_.value().epoch};
+  replica_.environment.dial(address);
+}
+
+void Spare::hang_up() {
+  replica_.environment.hang_up();
+  call_.reset();
+}
+
+void Spare::start_empty(const Record& record, int64_t version) {
+  Environment& environment = replica_.environment;
+  if (guest_is_overwritten_) {
+    return become(RoleName::kSpare, "Throwing away the copy of a service that has ended.");
+  }
+  const bool was_deployed = environment.forget_release();
+  if (environment.choose_guest_files("") || was_deployed) {
+    return become(RoleName::kSpare, "Starting a guest from the files that are on the disk now.");
+  }
+  environment.random_bytes(replica_.secret);
+  environment.seed_guest();
+  replica_.history.clear();
+  replica_.service_clock.start(environment, replica_.clocks.now);
+  replica_.session.emplace(environment, environment, replica_.clocks, replica_.last_request_id,
+                           replica_.self, record, version);
+  become(RoleName::kPrimary, "Starting the service empty, as the operator has allowed.");
+}
+
+void Spare::on_link_up() {
+  if (!call_) return;
+  call_->heard_at = replica_.clocks.now;
+  call_->stage = Call::Stage::kConnected;
+  if (call_->summons) replica_.summoner.summon();
+}
+
+void Spare::on_link_down(const std::string& reason) {
+  if (recovery_.is_under_way()) return recovery_.fail("Cannot load the service: " + reason);
+  const std::optional<Call> call = call_;
+  const Time now = replica_.clocks.now;
+  hang_up();
+  if (call && call->summons) {
+    read_at_ = Time::min();
+    return;
+  }
+  if (call && !call->source && call->stage == Call::Stage::kConnected) {
+    turned_away_in_epoch_ = call->epoch;
+    // One that is turned away hears so at once. This one has held the primary's link.
+    if (now > call->heard_at + tuning::kWinnerWelcomesWithin / 2)
+      replica_.note_failed_join(call->epoch);
+  }
+  if (!call || !call->source) return set_note(fmt::format("Cannot join the primary: {}.", reason));
+  if (call->stage == Call::Stage::kFed) {
+    replica_.environment.log(
+        fmt::format("The feed from {} has ended: {}.", call->source->name, reason));
+    read_at_ = Time::min();  // the source may have taken over
+    return;
+  }
+  next_feed_dial_ = now + kAskForFeedEvery;
+  if (call->stage == Call::Stage::kConnected) replica_.other_spare_fed_at = now;
+}
+
+bool Spare::on_message(const Message& message) {
+  if (!call_ || !record_) return false;
+  if (call_->stage == Call::Stage::kFed) {
+    const auto* offer = std::get_if<ReleaseOffer>(&message.body);
+    if (offer != nullptr) on_release_offer(*offer);
+    return offer != nullptr;
+  }
+  // Where we dialled may be stale, and another service may be there now.
+  if (const auto* offer = std::get_if<FeedOffer>(&message.body))
+    return call_->source && offer->record.lineage == record_->lineage &&
+           on_feed_offer(*offer, message.epoch);
+  const auto* welcome = std::get_if<Welcome>(&message.body);
+  return welcome != nullptr && !call_->source && welcome->record.lineage == record_->lineage &&
+         on_welcome(*welcome, message.epoch);
+}
+
+std::optional<std::string> Spare::obstacle_to_twin(const Fingerprint& theirs, Mode mode) const {
+  if (mode != replica_.settings.mode) return "the two guests' modes differ";
+  return obstacle_to_joining(replica_.environment.guest_fingerprint(), theirs);
+}
+
+// This machine has had only another release of Abreast than the one that started the service.
+static bool lacks_runtime(Environment& environment, const Fingerprint& theirs) {
+  const Fingerprint ours = environment.guest_fingerprint();
+  return runtimes_differ(ours, theirs) && ours.interfaces_offered.contains(theirs.interface_used) &&
+         !environment.keeps_other_guest_files(theirs.files);
+}
+
+// The service has been deployed since this machine's guest was started, or has a runtime that this
+// machine must be sent. A warm copy stays warm.
+bool Spare::takes_up_release(const Fingerprint& theirs, const std::string& source) {
+  if (replica_.environment.guest_release().can_stand_for(theirs.release) &&
+      (source.empty() || !lacks_runtime(replica_.environment, theirs)))
+    return true;
+  if (!replica_.follower.is_ready_for(theirs.release.id)) {
+    if (!awaits_release()) {
+      replica_.follower.want(theirs, source);
+      release_failed_at_ = Time::min();
+    }
+    release_wanted_in_ = record_ ? record_->epoch : 0;
+    if (call_) hang_up();
+    return false;
+  }
+  replica_.follower.take_up();
+  guest_is_overwritten_ = true;
+  replica_.environment.log("This machine has taken up the service's release.");
+  return true;
+}
+
+// The service still runs the present release, so neither a feed nor a join waits for this one.
+void Spare::on_release_offer(const ReleaseOffer& offer) {
+  call_.value().offered_release = offer.fingerprint.release.id;
+  release_wanted_in_ = 0;
+  offer.fingerprint.release.id == 0
+      ? replica_.follower.forget()
+      : replica_.follower.want(offer.fingerprint, record_.value().primary.address);
+}
+
+void Spare::answer_release_offer() {
+  if (!call_ || call_->offered_release == 0 || !replica_.follower.wants_any()) return;
+  const Work work = replica_.follower.progress();
+  if (work.state == Work::kUnderWay) return;
+  send_message(
+      replica_.environment,
+      {call_->epoch, 0, ReleaseAnswer{std::exchange(call_->offered_release, 0), work.failure}});
+}
+
+// In a new epoch it asks again at once, since its source may have died.
+bool Spare::awaits_release() {
+  if (record_ && release_wanted_in_ != record_->epoch) return false;
+  const Work work =
+      replica_.follower.wants_any() ? replica_.follower.progress() : Work{Work::kDone};
+  if (work.state == Work::kFailed) {
+    set_note("This machine cannot run the service's release. " + work.failure);
+    recovery_.on_guest_unavailable();
+    replica_.follower.forget();
+    release_failed_at_ = replica_.clocks.now;
+  }
+  return work.state == Work::kUnderWay ||
+         replica_.clocks.now < release_failed_at_ + kAskForFeedEvery;
+}
+
+// The service may be older than an update of this machine's files. The next spare dials again.
+// Files that would make a twin may still differ in what the server can read of them.
+bool Spare::starts_guest_like(const Fingerprint& theirs, Mode mode) {
+  Environment& environment = replica_.environment;
+  const bool wants_others =
+      obstacle_to_twin(theirs, mode) || environment.keeps_other_guest_files(theirs.files);
+  if (!wants_others || !environment.choose_guest_files(theirs.files)) return false;
+  become(RoleName::kSpare,
+         "The service runs other files than this machine's guest, so another is started.");
+  return true;
+}
+
+bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
+  Environment& environment = replica_.environment;
+  const std::string& primary = welcome.record.primary.name;
+  if (!takes_up_release(welcome.fingerprint, welcome.record.primary.address)) return true;
+  if (starts_guest_like(welcome.fingerprint, welcome.mode)) return true;
+  if (auto obstacle = obstacle_to_twin(welcome.fingerprint, welcome.mode)) {
+    environment.fail(fmt::format("This machine cannot be the twin of {}: {}.", primary, *obstacle));
+    return true;
+  }
+  replica_.other_spare_fed_at = Time::min();
+  // The primary was waiting for a warm spare, and this cold one has been quicker.
+  const std::optional<StandbyPlace>& place = welcome.record.standby;
+  if (place && place->attempt == 1 && place->window_ms > 0 && copy_advanced_at_ == Time::min())
+    replica_.count_on_spare();
+  replica_.secret = welcome.secret;
+  replica_.history = welcome.history;
+  replica_.meet_partner(welcome.terms);
+  replica_.session.emplace(environment, environment, replica_.clocks, replica_.last_request_id,
+                           replica_.self, welcome.record, welcome.version);
+  become(RoleName::kBackup, fmt::format("Joining {} in epoch {}.", primary, epoch));
+  return true;
+}
+
+// A spare that is unlike the pair may be the first machine of an upgrade, so it only says so.
+bool Spare::on_feed_offer(const FeedOffer& offer, uint64_t epoch) {
+  if (!takes_up_release(offer.fingerprint, call_->source->address)) return true;
+  const std::string& source = call_->source->name;
+  if (starts_guest_like(offer.fingerprint, offer.mode)) return true;
+  if (auto obstacle = obstacle_to_twin(offer.fingerprint, offer.mode)) {
+    unlike_pair_ = fmt::format("This machine cannot be the twin of {}: {}.", source, *obstacle);
+    next_feed_dial_ = replica_.clocks.now + kAskAgainIfUnlike;
+    hang_up();
+    return true;
+  }
+  unlike_pair_.reset();
+  guest_is_overwritten_ = true;
+  replica_.other_spare_fed_at = Time::min();
+  replica_.canvass.note_feed();
+  call_->stage = Call::Stage::kFed;
+  call_->heard_at = replica_.clocks.now;
+  replica_.environment.log(fmt::format("Being fed by {}.", source));
+  replica_.environment.start_receiving_image(epoch);
+  return true;
+}
+
+void Spare::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
+  if (event == ImageEvent::kGuestStopped) return on_guest_lost("was stopped");
+  if (event == ImageEvent::kInstalled && recovery_.step() == Recovery::Step::kLoading)
+    return recovery_.on_loaded();
+  if (RollForward* replay = recovery_.replay()) return replay->on_rewound();
+  if (call_) call_->heard_at = replica_.clocks.now;
+  if (event != ImageEvent::kCopyAdvanced) return;
+  if (std::exchange(copy_advanced_at_, replica_.clocks.now) == Time::min())
+    replica_.environment.log("This spare is warm.");
+}
+
+Warmth Spare::warmth() const {
+  if (replica_.clocks.now < copy_advanced_at_ + checkpoint::kWarmWithin) return Warmth::kWarm;
+  return call_ && call_->stage == Call::Stage::kFed ? Warmth::kWarming : Warmth::kNone;
+}
+
+void Spare::on_guest_lost(const std::string& how) {
+  if (!replica_.guest && !replica_.environment.fall_back_on_kept_files()) {
+    return replica_.environment.fail(fmt::format("The guest {} before it could start.", how));
+  }
+  become(RoleName::kSpare, fmt::format("The waiting guest {}; starting another.", how));
+}
+
+void Spare::set_note(const std::string& note) {
+  if (std::exchange(note_, note) != note) replica_.environment.log(note);
+}
+
+void Spare::describe(Status& status) const {
+  status.role = "spare";
+  status.record = record_;
+  status.note = note_;
+  status.spare = warmth();
+}
+
+}  // namespace abreast::replica
