@@ -7,7 +7,7 @@ from lab.layout import ROOT
 
 # What `SystemTest.known_bug` and tests/support/known_bug.h print.
 REPORT = re.compile(r"Known bug (\d+) (showed|did not show)")
-MARK = re.compile(r"known_bug\((\d+)")
+MARK = re.compile(r"(?:known_bug\(|Known-bug: )(\d+)")
 KNOWN_ISSUES = "docs/known-issues.md"
 LISTED = re.compile(r"\[(\d+)[a-z]?\]\(\.\./journal/bug-")
 # These show how a mark is written.
@@ -27,6 +27,6 @@ def complaints():
     listed = set(LISTED.findall(Path(ROOT, KNOWN_ISSUES).read_text()))
     for path in sorted(path for top in ("src", "tests") for path in Path(ROOT, top).rglob("*")):
         name = str(path.relative_to(ROOT))
-        if path.suffix in (".cc", ".h", ".py") and name not in EXAMPLES:
+        if (path.suffix in (".cc", ".h", ".py") or path.name == "demands") and name not in EXAMPLES:
             for number in sorted(set(MARK.findall(path.read_text())) - listed):
                 yield f"{name} is marked for bug {number}, which {KNOWN_ISSUES} lacks."
