@@ -7,6 +7,7 @@
 #include "protocol/datapath/join_watch.h"
 #include "protocol/datapath/releaser.h"
 #include "protocol/datapath/replay_log.h"
+#include "protocol/durable/input_log.h"
 #include "protocol/flow/copier_watch.h"
 #include "protocol/flow/input_codec.h"
 #include "protocol/roles/role.h"
