@@ -50,28 +50,7 @@ spin_test(catches_version_before_lines spare.pml breaks makes_a_twin -DVERSION_B
 spin_test(catches_stale_spare_believed spare.pml breaks makes_a_twin -DSTALE_SPARE_BELIEVED)
 spin_test(catches_settled_with_pages_owed spare.pml breaks makes_a_twin -DSETTLED_WITH_PAGES_OWED)
 
-spin_test(three_machines pairing.pml holds -DEPOCHS=4)
-spin_test(two_faulty_machines pairing.pml holds -DFAULTY=2 -DEPOCHS=2)
-spin_test(catches_alone_at_once pairing.pml breaks nobody_releases_alone|a_sound -DALONE_AT_ONCE)
-spin_test(catches_standby_not_awaited pairing.pml breaks nobody_releases_alone|a_sound -DSTANDBY_NOT_AWAITED)
-spin_test(catches_joiner_not_awaited pairing.pml breaks nobody_releases_alone -DJOINER_NOT_AWAITED)
-spin_test(catches_starved_feed_counts pairing.pml breaks nobody_releases_alone|a_sound -DSTARVED_FEED_COUNTS)
-spin_test(catches_release_while_pairing pairing.pml breaks named_copies -DRELEASE_WHILE_PAIRING)
-spin_test(catches_joiner_releases_early pairing.pml breaks named_copies -DJOINER_RELEASES_EARLY)
-spin_test(catches_enrolled_before_confirming pairing.pml breaks named_copies -DENROLLED_BEFORE_CONFIRMING)
-spin_test(catches_standby_discards pairing.pml breaks a_sound_machine_has_all -DSTANDBY_DISCARDS)
-spin_test(catches_joiner_forgets pairing.pml breaks a_sound_machine_has_all -DJOINER_FORGETS)
-spin_test(catches_standby_never_claims pairing.pml breaks sound_machines_serve -DSTANDBY_NEVER_CLAIMS)
-
-spin_test(turns turns.pml holds)
-spin_test(catches_overtime_not_awaited turns.pml breaks the_faulty_machine -DSTANDBY_NOT_AWAITED)
-spin_test(catches_winner_keeps_its_turn turns.pml breaks the_faulty_machine -DWINNER_KEEPS_ITS_TURN)
-spin_test(catches_standby_asks_late turns.pml breaks sound_machines_pair -DSTANDBY_ASKS_LATE)
-
 # What is not promised.
-spin_test(limit_slow_join turns.pml breaks sound_machines_pair -DJOIN=5)
-spin_test(limit_crawling_spare turns.pml breaks sound_machines_pair -DCRAWLING_SPARE_COUNTS)
-spin_test(limit_missed_deadline pairing.pml breaks nobody_releases_alone|a_sound -DDEADLINE_PASSES_ANYWAY)
 spin_test(limit_any_snapshot breaks ${safety} -DANY_SNAPSHOT ${rollback})
 spin_test(limit_careless_operator breaks ${safety} -DCARELESS_OPERATOR ${rollback})
 

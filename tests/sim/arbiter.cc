@@ -361,7 +361,7 @@ bool Arbiter::has_witness(const Host& host) const {
   return held && std::ranges::any_of(world_.hosts, [&](const auto& other) {
            const bool is_known = held->primary.name == other->name() ||
                                  (held->backup && held->backup->name == other->name()) ||
-                                 (held->standby && held->standby->member.name == other->name());
+                                 (held->standby && held->standby->name == other->name());
            const bool was_spare = warm_spare_of_.at(host.index()) == other.get();
            return (is_known || was_spare) && other->answers(host) &&
                   (has_gone_on_without(*other, host) || has_seen_later_record(*other, host));

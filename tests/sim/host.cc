@@ -34,7 +34,7 @@ bool Host::is(const replica::Member& member) const {
 
 bool Host::is_in(const replica::Record& record) const {
   return is(record.primary) || (record.backup && is(*record.backup)) ||
-         (record.standby && is(record.standby->member));
+         (record.standby && is(record.standby.value()));
 }
 
 const GuestMemory* Host::state() const {

@@ -150,7 +150,7 @@ void Host::ask_machine(uint64_t id, const std::string& address) {
       return;
     }
     world_.scheduler.after(world_.scenario.link_delay,
-                           [answer, text = other.process_->node->on_question()] { answer(text); });
+                           [answer, text = other.process_->node->testimony()] { answer(text); });
   };
   act([this, arrive] { world_.scheduler.after(5 * world_.scenario.link_delay, arrive); });
 }

@@ -186,9 +186,9 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
                  "P5: {} won epoch {} without being in the pair of epoch {}", record.primary.name,
                  record.epoch, record_.epoch);
   if (!follows) undo_epoch();
-  world_.require(!record.standby || (!record.backup && record_.names(record.standby->member)),
+  world_.require(!record.standby || (!record.backup && record_.names(record.standby.value())),
                  "rule 21: {} stands by, and may lack what was released",
-                 record.standby.value_or(replica::StandbyPlace{}).member.name);
+                 record.standby.value_or(replica::Member{}).name);
   bool exchanged = record.backup == record_.primary;
   const bool is_same_pair = record.primary == record_.primary && record.backup == record_.backup;
   was_exchanged_ = exchanged || (was_exchanged_ && is_same_pair);
@@ -209,7 +209,7 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
                             (record.standby && (backup_knows_its_place_ || primary_changed));
   backup_forgotten_ = false;
   for (const auto& host : world_.hosts) {
-    bool named = host->is_in(record) && !(record.standby && host->is(record.standby->member));
+    bool named = host->is_in(record) && !(record.standby && host->is(record.standby.value()));
     world_.require(!named || host->has_caught_up(), "P6: the record names {}, which has no state",
                    host->name());
     world_.require(!named || !host->is_unchecked(),

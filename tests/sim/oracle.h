@@ -64,7 +64,7 @@ class Oracle {
   // Those that it names, if they are alive and have the service's state.
   Host* primary() const { return holder(record_.primary); }
   Host* backup() const { return record_.backup ? holder(*record_.backup) : nullptr; }
-  Host* standby() const { return record_.standby ? holder(record_.standby->member) : nullptr; }
+  Host* standby() const { return record_.standby ? holder(record_.standby.value()) : nullptr; }
   Host* partner() const { return record_.standby ? standby() : backup(); }
   std::vector<Host*> copies() const;
 

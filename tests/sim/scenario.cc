@@ -168,8 +168,6 @@ void Scenario::overload(Random& random, Script& script) {
                           Strain::kWriteFaults, Strain::kThinLink, Strain::kWritesOutrunLink});
   script.pin("strain", strain);
   settings.pause_when_alone = false;
-  settings.alone_when_overloaded =
-      script.choose("alone_when_overloaded", Random(Random(random).next() + 4).percent(30));
   clients = kMaxConnections - 1;
   // Timers run out only on a connection that has nothing else under way.
   asks_every = strain == Strain::kFullNetwork ? 500ms : 60ms;

@@ -64,7 +64,7 @@ void ScriptedEnvironment::step_link(ScriptedEnvironment* other) {
   const bool is_reached = other != nullptr && !other->frozen && !other->failure && !control_held &&
                           !other->control_held;
   for (uint64_t id : std::exchange(questions_, {}))
-    node_->on_testimony(id, is_reached ? std::optional(other->node().on_question()) : std::nullopt);
+    node_->on_testimony(id, is_reached ? std::optional(other->node().testimony()) : std::nullopt);
   if (std::exchange(dialling_, false)) {
     if (other == nullptr || other->frozen || other->failure || !other->node().accepts_link()) {
       return node_->on_link_down("it refused");

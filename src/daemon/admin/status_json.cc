@@ -116,7 +116,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"epoch", record ? record->epoch : 0},
               {"primary", record ? Json(record->primary.name) : Json()},
               {"backup", record && record->backup ? Json(record->backup->name) : Json()},
-              {"standby", record && record->standby ? Json(record->standby->member.name) : Json()},
+              {"standby", record && record->standby ? Json(record->standby->name) : Json()},
               {"spare", name_of(status.spare)},
               {"reason", record ? record->reason : ""},
               {"note", status.note},

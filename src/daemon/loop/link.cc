@@ -197,7 +197,7 @@ void Link::deliver_events(replica::Node& node) {
     } else if (auto* dialled = std::get_if<io::Dialled>(&*event)) {
       if (dialled->attempt_id == attempt_) connect(std::move(dialled->link), node);
     } else if (auto* asked = std::get_if<io::Asked>(&*event)) {
-      const std::string testimony = node.on_question();
+      const std::string testimony = node.testimony();
       asked->stream.send({Buffer(testimony.begin(), testimony.end())});
       asked->stream.flush();
     } else if (auto* tunnelled = std::get_if<io::Tunnelled>(&*event)) {

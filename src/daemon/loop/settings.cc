@@ -57,7 +57,6 @@ replica::Settings replica_settings(const config::Config& config) {
       .max_connections = row_of(guest::Limit::kConnections).most,
       .warm_spare = config.machine.warm_spare,
       .pause_when_alone = service.when_alone == config::Reaction::kPause,
-      .alone_when_overloaded = service.when_overloaded == config::OverloadReaction::kAlone,
       .restarts_server = config.guest.restart,
       .pause_without_arbiter = service.when_arbiter_lost == config::Reaction::kPause,
       .stores = config.storage.is_on(),

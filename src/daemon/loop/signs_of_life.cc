@@ -106,7 +106,7 @@ std::set<std::string> addresses_in(const std::optional<replica::Record>& record)
   if (!record) return {};
   std::set<std::string> addresses{record->primary.address};
   if (record->backup) addresses.insert(record->backup->address);
-  if (record->standby) addresses.insert(record->standby->member.address);
+  if (record->standby) addresses.insert(record->standby->address);
   for (const replica::Disk& disk : record->disks) addresses.insert(disk.address);
   return addresses;
 }

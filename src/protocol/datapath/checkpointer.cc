@@ -43,9 +43,7 @@ Time Checkpointer::advance() {
   count_wait();
   if (last_confirmed_ == 0) {
     const uint64_t progress = image_.resynced_bytes() + image_.delivered_image_bytes();
-    const bool has_moved = std::exchange(resync_progress_, progress) != progress;
-    if (has_moved) resync_moved_at_ = clocks_.awake;
-    join_watch_.update(has_moved || wants_cut() || is_parking() ? 0ms : UINT16_MAX * 1ms);
+    if (std::exchange(resync_progress_, progress) != progress) resync_moved_at_ = clocks_.awake;
   }
   if (controller_.guest_is_saturated() || controller_.has_backlog())
     twins_rest_.put_off_waking(clocks_.now);

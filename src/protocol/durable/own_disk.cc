@@ -182,9 +182,7 @@ Duration OwnDisk::time_for_writes(Duration step, uint64_t written_bytes) {
   const double least =
       std::clamp(tuning::kLoadedDiskOverUsual * usual_bytes_per_second_.value(),
                  tuning::kLeastLoadedDiskBytesPerSecond, tuning::kSoundDiskBytesPerSecond);
-  return is_slow_ || settings_.alone_when_overloaded
-             ? Duration{}
-             : duration_cast<Duration>(1s * (added / least));
+  return is_slow_ ? Duration{} : duration_cast<Duration>(1s * (added / least));
 }
 
 // A first checkpoint may bring the whole image. It takes its time, unless it is awaited and stands

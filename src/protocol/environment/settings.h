@@ -68,7 +68,6 @@ struct Settings {
   std::vector<wire::Order> least_limits;  // given to the guests on becoming the primary
   bool warm_spare = true;
   bool pause_when_alone = false;
-  bool alone_when_overloaded = false;
   bool restarts_server = false;  // see config::Guest::restart
   bool pause_without_arbiter = false;
   bool stores = false;            // see StorePort

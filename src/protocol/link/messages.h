@@ -64,8 +64,7 @@ struct Heartbeat {
   int64_t ack_sent_ns = 0;
   int64_t timeout_ns = 0;  // the backup must bear a silence this long, which follows the round trip
   int64_t queueing_ns = 0;  // for the backup's Pacer
-  uint16_t throttles_feed = 0;
-  uint16_t join_still_ms = 0;     // see JoinWatch
+  uint32_t throttles_feed = 0;
   uint32_t guest_is_at_work = 0;  // see Controller::guest_off_work_for()
   uint64_t sound_batch = 0;       // see RunawayGuard
   // The health section.
@@ -244,15 +243,6 @@ struct FeedOffer {
   Mode mode = Mode::kLockstep;
 };
 
-// From a spare to a standby: it can't pair with this epoch's primary. See standby.h.
-//
-// A claim strands the requests that the primary holds, and is worth that only if the claimant can
-// pair. So a summons is too large to arrive in time by a path that could carry no image. Its
-// ballast means nothing, and fits into TCP's first flight, so that distance doesn't delay it.
-struct Summons {
-  static constexpr size_t kBallastBytes = 12 << 10;
-};
-
 // From either.
 
 // Its last words, so that the other doesn't blame the link when that closes.
@@ -292,7 +282,7 @@ struct Convictions {
 using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
                           Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
                           Reports, Detour, GuestLost, CrashSuspects, Convictions, FeedOffer, Ping,
-                          Knock, wire::FileQuestion, wire::FileAnswer, Clearance, Saved, Summons,
+                          Knock, wire::FileQuestion, wire::FileAnswer, Clearance, Saved,
                           ReleaseOffer, ReleaseAnswer, BatchFacts>;
 
 struct Message {
@@ -302,7 +292,7 @@ struct Message {
 };
 
 // Rises when a replica has to know whether its partner has a change: see docs/compatibility.md.
-inline constexpr uint32_t kLinkVersion = 28;
+inline constexpr uint32_t kLinkVersion = 29;
 
 void send_message(LinkPort& link, const Message& message);
 void send_to_spare(LinkPort& link, const Message& message);

@@ -56,11 +56,7 @@ const Member* ArbiterSession::partner() const {
   const Record& pair = record_.backup || !next_ ? record_ : *next_;
   if (pair.backup) return pair.primary == self_ ? &*pair.backup : &pair.primary;
   if (!record_.standby) return nullptr;
-  return record_.primary == self_ ? &record_.standby->member : &record_.primary;
-}
-
-Time ArbiterSession::pairing_ends_at() const {
-  return epoch_began_at_ + (record_.standby ? record_.standby->window_ms * 1ms : 0ms);
+  return record_.primary == self_ ? &*record_.standby : &record_.primary;
 }
 
 void ArbiterSession::advance(Duration interval) {

@@ -47,8 +47,6 @@ class ArbiterSession {
   }
   // When this replica first saw the record's epoch.
   Time epoch_began_at() const { return epoch_began_at_; }
-  // Of a record that has a standby: when the primary's time for pairing is over.
-  Time pairing_ends_at() const;
   // How many of this replica's writes have followed the last by anybody else.
   int lonely_writes() const { return lonely_writes_; }
   // How long the last such write took.

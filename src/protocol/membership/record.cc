@@ -22,7 +22,7 @@ std::map<std::string, std::string> Record::claimants() const {
   // A record that an operator's command has made names no process.
   if (primary.incarnation != 0) all[primary.name] = primary.address;
   if (backup) all[backup->name] = backup->address;
-  if (standby) all[standby->member.name] = standby->member.address;
+  if (standby) all[standby->name] = standby->address;
   return all;
 }
 
@@ -65,8 +65,6 @@ void from_json(const nlohmann::json& json, Member& member) {
   member.host = json.value("host", "");
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyPlace, member, attempt, window_ms, is_sick)
-
 void to_json(nlohmann::json& json, const Record& record) {
   json = {{"lineage", record.lineage}, {"restoration", record.restoration},
           {"epoch", record.epoch},     {"primary", record.primary},
@@ -76,7 +74,7 @@ void to_json(nlohmann::json& json, const Record& record) {
   if (!record.disks.empty()) json["disks"] = record.disks;
   if (record.disks_changed != 0) json["disks_changed"] = record.disks_changed;
   if (record.restarts != 0) json["restarts"] = record.restarts;
-  if (record.standby) json["standby"] = *record.standby;
+  if (record.standby) json["standby"] = {{"member", *record.standby}};
 }
 
 void from_json(const nlohmann::json& json, Record& record) {
@@ -90,7 +88,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   if (json.contains("disks")) json.at("disks").get_to(record.disks);
   record.disks_changed = json.value("disks_changed", uint64_t{0});
   record.restarts = json.value("restarts", uint64_t{0});
-  if (json.contains("standby")) record.standby = json.at("standby").get<StandbyPlace>();
+  if (json.contains("standby")) record.standby = json.at("standby").at("member").get<Member>();
 }
 
 std::string encode_record(const Record& record) { return json_text(nlohmann::json(record)); }

@@ -32,18 +32,6 @@ struct Predecessor {
 };
 inline constexpr size_t kMaxPredecessors = 8;
 
-// The replica that has been put out, while the primary tries to pair with a spare. It has all that
-// has been released, so nothing more may be released for as long as the record names it.
-struct StandbyPlace {
-  Member member;
-  uint32_t attempt = 1;    // one more than the claims that have been made since the pair parted
-  uint32_t window_ms = 0;  // for how long after this swap the primary tries, before it goes alone
-  // Its guest or machine was measured to be the sick one, so the primary gets the whole window.
-  bool is_sick = false;
-
-  bool operator==(const StandbyPlace&) const = default;
-};
-
 // A machine's store, which holds all that has been released.
 struct Disk {
   std::string machine;
@@ -65,13 +53,13 @@ struct Record {
   std::vector<Predecessor> predecessors;  // the latest last
   // Only the primary changes these, by swaps that it counts and that begin no epoch: see DiskRoll.
   std::vector<Disk> disks;
-  // Never beside a backup. It leaves within the epoch, when the primary pairs or goes alone.
-  std::optional<StandbyPlace> standby;
+  // The replica that was put out, until there is a backup again. Its guest may be stale.
+  std::optional<Member> standby;
   uint64_t disks_changed = 0;
   uint64_t restarts = 0;  // counts the times that the server was started anew on its files
 
-  bool stands_by(const Member& member) const { return standby && standby->member == member; }
-  // The replicas that have all that has been released. Only they may claim the service.
+  bool stands_by(const Member& member) const { return standby == member; }
+  // The replicas that may claim the service with their guests.
   bool names(const Member& member) const {
     return primary == member || backup == member || stands_by(member);
   }

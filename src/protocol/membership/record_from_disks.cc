@@ -58,7 +58,7 @@ std::optional<std::string> RecordFromDisks::doubt() const {
   }
   std::vector<std::string> named{latest.primary.name};
   if (latest.backup) named.push_back(latest.backup->name);
-  if (latest.standby) named.push_back(latest.standby->member.name);
+  if (latest.standby) named.push_back(latest.standby->name);
   for (const Disk& disk : latest.disks) named.push_back(disk.machine);
   for (const std::string& machine : named) {
     if (!has_kept_latest(machine))

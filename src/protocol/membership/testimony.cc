@@ -35,8 +35,6 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   testimony.is_deaf = json.value("deaf", false);
   testimony.answers = json.value("answers", false);
   testimony.is_protected = json.value("protected", false);
-  testimony.would_claim = json.value("would_claim", false);
-  testimony.has_joiner = json.value("has_joiner", false);
   testimony.has_lost_record = json.value("record_lost", false);
 }
 
@@ -48,8 +46,6 @@ std::string encode_testimony(const Testimony& testimony) {
                          {"awaited_restoration", testimony.awaited_restoration},
                          {"acquaintances", testimony.acquaintances}};
   if (testimony.record) json["record"] = *testimony.record;
-  if (testimony.would_claim) json["would_claim"] = true;
-  if (testimony.has_joiner) json["has_joiner"] = true;
   if (testimony.has_lost_record) json["record_lost"] = true;
   if (testimony.stored) json["stored"] = *testimony.stored;
   if (testimony.restarted_in != 0) json["restarted_in"] = testimony.restarted_in;

@@ -24,8 +24,6 @@ struct Testimony {
   bool is_newcomer = false;
   bool had_spare = false;       // it was a replica under that record, and the pair had a warm spare
   std::optional<Record> found;  // in a notice: what the arbiter held in place of `record`
-  bool would_claim = false;     // it stands by, and a spare may summon it
-  bool has_joiner = false;      // it has a standby, and is bringing a new backup up to date
   // By a spare of a service that is down: what it could bring back, or that it can't tell yet.
   std::optional<store::Position> stored;
   bool is_undecided = false;

@@ -4,7 +4,6 @@
 #pragma once
 
 #include "protocol/datapath/installer.h"
-#include "protocol/datapath/join_watch.h"
 #include "protocol/datapath/releaser.h"
 #include "protocol/datapath/replay_log.h"
 #include "protocol/durable/input_log.h"
@@ -35,7 +34,6 @@ class Backup : public Role, private lockstep::Outlet {
   void on_guest_answer(wire::FileAnswer answer) override { send(answer); }
   bool accepts_feed() const override;
   void on_feed_up() override;
-  void on_link_up() override { replica_.summoner.summon(); }
   void on_link_down(const std::string& reason) override;
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
@@ -112,11 +110,9 @@ class Backup : public Role, private lockstep::Outlet {
   void take_lease(const Heartbeat& heartbeat);
   void keep_session();
   void step_aside(const std::string& why);
-  bool gives_up_on_winner();
   bool enrolled() const { return replica_.session->record().backup == replica_.self; }
   Duration patience_left() const;  // with the primary's silence
   bool primary_is_overdue() const;
-  bool bears_slow_guest() const;
   std::optional<std::string> doubt() const;
   bool is_in_step() const override { return enrolled() && agreeing() && !doubt(); }
   bool defers_to_primary();
@@ -170,9 +166,7 @@ class Backup : public Role, private lockstep::Outlet {
   Time detour_ended_at_ = Time::min();
   Time asked_at_ = Time::min();
   CopierWatch copier_;
-  JoinWatch join_watch_{replica_.environment, replica_.clocks};
 
-  Time primary_was_healthy_at_ = Time::min();  // by the awake clock
   Time heard_at_;
   Time bears_silence_until_ =
       heard_at_ + replica_.settings.joiner_timeout();  // both by the awake clock

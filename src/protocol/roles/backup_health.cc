@@ -7,7 +7,6 @@
 namespace abreast::replica {
 
 void Backup::hear_primarys_health(const Heartbeat& heartbeat, Duration deaf_for) {
-  if (heartbeat.health == Health::kHealthy) primary_was_healthy_at_ = replica_.clocks.awake;
   replica_.health.gateway_probe.follow(heartbeat.gateway);
   replica_.health.triage.on_partner(heartbeat.vitals, deaf_for);
   replica_.health.echo_probe.on_news(heartbeat.echo, false);

@@ -686,7 +686,7 @@ TEST_F(LostRecordTest, ACopyThatIsPutOutBeforeItsFirstWriteDoesNotStandBy) {
   pair.arbiter.tallies["B"] += 20;
   Record parted = pair.arbiter.record();
   ++parted.epoch;
-  parted.standby = StandbyPlace{.member = std::exchange(parted.backup, std::nullopt).value()};
+  parted.standby = std::exchange(parted.backup, std::nullopt);
   pair.arbiter.write(parted);
   pair.run(5s);
   EXPECT_EQ(pair.arbiter.record(), parted);

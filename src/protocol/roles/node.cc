@@ -19,8 +19,7 @@ constexpr const char* kWaitingToLeave =
 
 static bool is_lone_primarys_announcement(const wire::Arp& arp, const Settings& settings) {
   return !arp.is_reply && arp.sender == settings.service_address && arp.target == arp.sender &&
-         arp.target_mac != wire::kBroadcastMac && arp.sender_mac != settings.mac &&
-         arp.sender_mac != settings.shared_mac;
+         arp.sender_mac != settings.mac && arp.sender_mac != settings.shared_mac;
 }
 
 // A backup may not know yet that its disk counts. If it doesn't, the primary decides.
@@ -55,9 +54,7 @@ Time Node::advance_role() {
   uint64_t segments = replica_.comparator ? replica_.comparator->new_segments() : 0;
   if (auto pace = replica_.pacer.frames_per_second(replica_.clocks.now, segments))
     replica_.environment.pace_frames(*pace);
-  const bool is_pairing = record() != nullptr && record()->standby && replica_.has_warm_spare;
-  replica_.environment.expect_warm_joiner(is_pairing ||
-                                          replica_.clocks.now < replica_.other_spare_fed_at +
+  replica_.environment.expect_warm_joiner(replica_.clocks.now < replica_.other_spare_fed_at +
                                                                     tuning::kWarmJoinerComesWithin);
   replica_.canvass.note_spare(replica_.has_warm_spare);
   replica_.canvass.advance();
@@ -339,9 +336,7 @@ void Node::on_message(Bytes bytes) {
       return replica_.environment.fail(
           fmt::format("This machine cannot join the primary: {}.", *mismatch));
     }
-    const bool is_summons = message && std::holds_alternative<Summons>(message->body);
-    role_->on_link_down(mismatch.value_or(is_summons ? "it had yet to hear of the takeover"
-                                                     : "it sent a message that made no sense"));
+    role_->on_link_down(mismatch.value_or("it sent a message that made no sense"));
   }
   change_role();
 }
@@ -381,7 +376,7 @@ Testimony Node::testify() const {
   }
   own.record = replica_.session->record();
   own.versions = own_versions(replica_.environment.guest_fingerprint().interface_used);
-  own.serves = replica_.egress.may_release();
+  own.serves = replica_.egress.has_lease();
   role_->testify(own);
   const Status now = status();
   own.is_protected = now.is_protected;
@@ -397,11 +392,7 @@ Testimony Node::testify() const {
 void Node::on_testimony(uint64_t id, const std::optional<std::string>& text) {
   const std::optional<Testimony> testimony = text ? decode_testimony(*text) : std::nullopt;
   replica_.canvass.on_testimony(id, testimony);
-  if (!testimony) return;
-  // A standby that lives is the next spare.
-  if (replica_.summoner.on_testimony(id, *testimony) && testimony->witness != replica_.self)
-    replica_.count_on_spare();
-  role_->on_testimony(*testimony);
+  if (testimony) role_->on_testimony(*testimony);
 }
 
 // Whatever its role makes of the message, which may have stopped listening.

@@ -65,11 +65,6 @@ class Node {
   void on_arbiter_reply(const ArbiterReply& reply);
   // For any machine that asks, and what one that was asked has said, if anything.
   std::string testimony() const { return encode_testimony(testify()); }
-  // Gives that to a machine which has asked over the link.
-  std::string on_question() {
-    replica_.asked_at = replica_.clocks.now;
-    return testimony();
-  }
   void on_testimony(uint64_t id, const std::optional<std::string>& text);
 
   // From now on a spare dials no primary but this epoch's. A fleet shares out its places so.

@@ -142,12 +142,8 @@ TEST_F(NodeTest, JoinerIsGivenUpOnlyOnceItsCopyStandsStill) {
   EXPECT_TRUE(pair.run_until_protected());
 }
 
-struct RatherAloneThanSlow : support::PairFixture {
-  RatherAloneThanSlow() : PairFixture({.alone_when_overloaded = true}) {}
-};
-
 // As when a large image has to be compared whole.
-TEST_F(RatherAloneThanSlow, PairThatCannotKeepABackupSaysWhyAndIsNotProtectedUntilOneLasts) {
+TEST_F(NodeTest, PairThatCannotKeepABackupSaysWhyAndIsNotProtectedUntilOneLasts) {
   const size_t captures = a().captures.size();
   b().image_held = true;
   send("?");

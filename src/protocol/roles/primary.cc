@@ -55,7 +55,7 @@ Time Primary::advance() {
   Egress& clients = replica_.egress;
   guest_.pump();
   // Without a lease a server that is starting stands still, and so can't show that it will fail.
-  if (!has_listened_ && !clients.may_release() && !replica_.settings.pause_when_alone &&
+  if (!has_listened_ && !clients.has_lease() && !replica_.settings.pause_when_alone &&
       last_cut_.batch == 0 && !peer_)
     way_back_ends_at_ = clocks.awake + kServerListensWithin;
   read_processor_time();
@@ -97,7 +97,7 @@ Time Primary::advance() {
     next = std::min(next, next_tick());
   }
   if (stream_) next = std::min(next, stream_->advance());
-  if (takeover_ && started() && clients.may_release()) {
+  if (takeover_ && started() && clients.has_lease()) {
     takeover_->serving(clocks.now, clients.resets_sent());
   }
   if (switchover_phase_ == SwitchoverPhase::kPaused) demote_if_still();
@@ -108,7 +108,7 @@ Time Primary::advance() {
 bool Primary::output_flows() const {
   bool is_released = !replica_.outflow.discards() || !comparator_.has_output() ||
                      replica_.clocks.now < released_at_ + tuning::kGuestIsSilentAfter;
-  return is_released && replica_.egress.may_release() &&
+  return is_released && replica_.egress.has_lease() &&
          batcher_.guest_stuck_for() < tuning::kGuestIsSilentAfter;
 }
 
@@ -128,7 +128,6 @@ Time Primary::send_heartbeat() {
        .obstacle = own_obstacle(),
        .queueing_ns = controller_.paced_queueing().count(),
        .throttles_feed = controller_.throttles_feed(),
-       .join_still_ms = checkpointer_ ? checkpointer_->join_still_ms() : uint16_t{0},
        .guest_is_at_work = controller_.guest_off_work_for() < tuning::kAveragingTime,
        .sound_batch = runaway_guard_.sound_batch(),
        .gateway = replica_.health.gateway_probe.news(
@@ -155,14 +154,12 @@ Time Primary::keep_checkpoints() {
 }
 
 void Primary::issue_input(bool may_cut) {
-  const bool has_lease = replica_.egress.may_release();
+  const bool has_lease = replica_.egress.has_lease();
   // What a guest sends again, even by its own timers, must not fall into the moment before the
   // lease is in. But a service that is starting, or that must pair first, needs a first batch
   // before any lease.
   const bool is_first = guest_.last_fed() < first_batch_;
-  const bool needs_no_lease =
-      is_first && (founding_ || is_pairing() ||
-                   (replica_.settings.pause_when_alone && !session_.record().backup));
+  const bool needs_no_lease = is_first && (founding_ || awaits_backup());
   // Such a service has no lease until a backup joins, and takes none until its server listens.
   const bool starts_before_lease = replica_.settings.pause_when_alone && !has_listened_ &&
                                    !has_lease && !founding_ && !peer_ && started() &&
@@ -197,7 +194,7 @@ void Primary::issue_input(bool may_cut) {
 
 // What a guest is about to send again would otherwise leave twice.
 Time Primary::release() {
-  if (replica_.outflow.discards() || !replica_.egress.may_release() || is_resending())
+  if (replica_.outflow.discards() || !replica_.egress.has_lease() || is_resending())
     return Time::max();
   replica_.outflow.flush();
   comparator_.release(replica_.clocks.now);
@@ -209,7 +206,8 @@ Time Primary::release() {
 
 // Clients wait for whatever is left of it at a joiner's first cut.
 void Primary::copy_table_ahead() {
-  if (replica_.clocks.now < next_table_copy_ || (controller_.throttles_resync() && !is_pairing()))
+  if (replica_.clocks.now < next_table_copy_ ||
+      (controller_.throttles_resync() && !awaits_backup()))
     return;
   next_table_copy_ = replica_.clocks.now + tuning::kTableCopyEvery;
   stream_->send_table(comparator_.copy_more(tuning::kSlotsInTableCopy));
@@ -282,7 +280,7 @@ bool Primary::is_pushed_back() const {
 bool Primary::takes_input() const {
   const bool has_room =
       batcher_.has_room() || (suspicion_.is_voiced() && batcher_.guest_lag() == Duration{});
-  return replica_.egress.may_release() && !owed_batch_ && has_room &&
+  return replica_.egress.has_lease() && !owed_batch_ && has_room &&
          held_bytes() < tuning::kMaxHeldBytes && !is_pushed_back() && !paused() &&
          !deploy_.holds_input();
 }
@@ -386,8 +384,7 @@ void Primary::on_guest_output(const Output& output) {
   bool before_our_time = guest_.consumed() + 1 < first_batch_;
   // What a guest sends again isn't held, so without a lease it is lost and must be asked for anew.
   bool is_resent = guest_.consumed() + 1 == resend_batch_ && !replica_.outflow.discards();
-  if (is_resent && !replica_.egress.may_release() && !owed_batch_)
-    owed_batch_ = wire::Batch::kResend;
+  if (is_resent && !replica_.egress.has_lease() && !owed_batch_) owed_batch_ = wire::Batch::kResend;
   if (!has_listened_ && (output.report.is_datagram() ||
                          (output.report.has(wire::kSyn) && !output.report.has(wire::kAck))))
     has_dialled_ = true;

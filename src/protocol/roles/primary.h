@@ -40,10 +40,7 @@ class Primary : public Role {
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   void on_testimony(const Testimony& testimony) override;
-  void testify(Testimony& own) const override {
-    own.has_joiner = peer_ && is_pairing();
-    own.is_deaf = !is_listening_;
-  }
+  void testify(Testimony& own) const override { own.is_deaf = !is_listening_; }
   bool prepare_to_revive() override;
   bool request_checkpoint(Overwrite overwrite) override;
   bool give(const wire::Order& order) override;
@@ -138,9 +135,6 @@ class Primary : public Role {
   void keep_authority();
   void keep_session();
   void claim_first_epoch();
-  bool joiner_keeps_spare_out() const;
-  bool join_stands_still() const;
-  void end_joiners_turn();
   void keep_joiner();
   void keep_backup();
   void repair_rollback();
@@ -149,17 +143,15 @@ class Primary : public Role {
   Time arbiter_allows_until() const;
   Time lease_until() const;
   Time grant_until() const;
-  // It has put its partner out, and may release nothing until it has another or goes alone.
-  bool is_pairing() const { return session_.record().standby.has_value(); }
+  // No answer can leave until a joiner is in the record.
+  bool awaits_backup() const {
+    return replica_.settings.pause_when_alone && !session_.record().backup;
+  }
   void note_spare(const HeartbeatAck& ack);
-  bool standby_writes() const { return session_.lonely_writes() < tuning::kWritesMissedByTheDead; }
-  bool pair_may_yet_form() const;
-  void go_alone_if_due();
   bool lets_joiner_cut() const;
   Duration touch_interval() const;
-  // Clients wait for the resync while it pairs.
   checkpoint::Throttle resync_throttle() const {
-    return is_pairing() ? checkpoint::Throttle::kNone : controller_.resync_throttle();
+    return awaits_backup() ? checkpoint::Throttle::kNone : controller_.resync_throttle();
   }
   bool started() const { return guest_.consumed() >= first_batch_; }
   // A server that was started anew may yet fail to, and the disks have the old one until a
@@ -169,7 +161,7 @@ class Primary : public Role {
     return !has_listened_ && !has_dialled_ && first_epoch_ != 0 &&
            replica_.clocks.awake < way_back_ends_at_;
   }
-  bool serving() const { return replica_.egress.may_release() && started() && has_listened_; }
+  bool serving() const { return replica_.egress.has_lease() && started() && has_listened_; }
 
   // Health, in primary_health.cc.
   void bear_pauses();
@@ -273,11 +265,9 @@ class Primary : public Role {
   bool is_proven_well_ = false;
   Suspicion suspicion_;
   uint64_t miscompares_ = 0;
-  Time rests_until_ = Time::min();  // see tuning::kRestAfterFailedPairing
   Tenure backups_tenure_ = Tenure::kWelcome;
   // Its first checkpoint, by its own word. Only then does it know whether it is a twin.
   bool joiner_has_installed_ = false;
-  Health last_ailment_ = Health::kHealthy;  // that its heartbeats have told of
   // Until the last frame that this machine released has left it, a joiner gets no lease.
   bool is_releasing_ = true;
   SwitchoverPhase switchover_phase_ = SwitchoverPhase::kNone;

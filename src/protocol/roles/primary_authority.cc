@@ -14,28 +14,20 @@ constexpr const char* kResyncStoodStill =
     "its copy stood still, as on a path that drops packets of the link's full MTU";
 
 void Primary::keep_authority() {
-  if (triage_.primarys_health() != Health::kHealthy) last_ailment_ = triage_.primarys_health();
   keep_session();
   if (successor()) return;
   session_.advance(touch_interval());
   replica_.egress.follow_clock(replica_.service_clock.stamp(replica_.clocks.now));
-  replica_.egress.set_lease(lease_until(),
-                            is_pairing() ? Egress::Leave::kAddress : Egress::Leave::kAll);
+  replica_.egress.set_lease(lease_until());
 }
 
 Duration Primary::touch_interval() const {
-  if (session_.record().backup) return replica_.settings.touch_interval;
-  return is_pairing() && replica_.clocks.now < replica_.overtime_ends_at()
-             ? tuning::kTouchWhilePairingEvery
-             : kTouchEveryAlone;
+  return session_.record().backup ? replica_.settings.touch_interval : kTouchEveryAlone;
 }
 
 Time Primary::arbiter_allows_until() const {
   const Settings& settings = replica_.settings;
   if (founding_ || session_.trust() == ArbiterSession::Trust::kForeign) return Time::min();
-  if (is_pairing())
-    return std::min(session_.vouched_at() + tuning::kPairingLeaseLasts,
-                    replica_.overtime_ends_at());
   Time by_arbiter = session_.vouched_at() + kArbiterLeaseLasts;
   if (!session_.record().backup) return settings.pause_when_alone ? Time::min() : by_arbiter;
   return settings.pause_without_arbiter ? by_arbiter : Time::max();
@@ -49,7 +41,7 @@ Time Primary::lease_until() const {
 }
 
 Time Primary::grant_until() const {
-  if (backups_tenure_ == Tenure::kEnding || is_releasing_ || is_pairing()) return Time::min();
+  if (backups_tenure_ == Tenure::kEnding || is_releasing_) return Time::min();
   return std::min(arbiter_allows_until(), replica_.clocks.now + controller_.longest_lease());
 }
 
@@ -71,8 +63,7 @@ void Primary::keep_session() {
     replica_.environment.log("The service has started.");
   }
   if (peer_ && peer_->epoch() != record.epoch) {
-    note_ = fmt::format("{} in epoch {}: {}.", is_pairing() ? "Pairing anew" : "Alone",
-                        record.epoch, record.reason);
+    note_ = fmt::format("Without a backup in epoch {}: {}.", record.epoch, record.reason);
     drop_peer();
   }
   if (record.backup) {
@@ -80,7 +71,6 @@ void Primary::keep_session() {
   } else if (peer_) {
     keep_joiner();
   }
-  go_alone_if_due();
 }
 
 void Primary::note_spare(const HeartbeatAck& ack) {
@@ -89,35 +79,7 @@ void Primary::note_spare(const HeartbeatAck& ack) {
   replica_.has_warm_spare |= ack.counts_on_spare != 0;
 }
 
-// A standby that has no use for more time stops writing the record: see standby.h. A spare that
-// has summoned this replica must first start a guest.
-bool Primary::pair_may_yet_form() const {
-  const bool was_summoned = session_.record().standby.value().attempt > 1 && replica_.has_caller();
-  return standby_writes() || was_summoned || (peer_ && !join_stands_still());
-}
-
-// Rule 25: the one way from a standby to releasing alone. A guest that stands still could answer
-// nobody, and the standby's may.
-void Primary::go_alone_if_due() {
-  if (!is_pairing() || session_.swapping() || replica_.settings.pause_when_alone) return;
-  const Time due_at =
-      pair_may_yet_form() ? replica_.overtime_ends_at() : session_.pairing_ends_at();
-  if (replica_.clocks.now < due_at || triage_.guest_stands_still()) return;
-  Record next = session_.record();
-  next.standby.reset();
-  note_ =
-      fmt::format("Alone in epoch {}, since no spare paired in time: {}.", next.epoch, next.reason);
-  replica_.environment.log(note_);
-  replica_.forget_spare();
-  rests_until_ = replica_.clocks.now + tuning::kRestAfterFailedPairing;
-  if (has_cut() && checkpointer_->last_confirmed() == 0)
-    peer_->lose("its first checkpoint came too late");
-  replica_.swap_partner_out(std::move(next));
-}
-
-bool Primary::lets_joiner_cut() const {
-  return replica_.clocks.now >= rests_until_ && (is_pairing() || controller_.lets_joiner_cut());
-}
+bool Primary::lets_joiner_cut() const { return awaits_backup() || controller_.lets_joiner_cut(); }
 
 // Only once the guest is up, so a server that can't start doesn't use up the operator's word.
 void Primary::claim_first_epoch() {
@@ -128,36 +90,7 @@ void Primary::claim_first_epoch() {
   session_.swap(session_.with_only(replica_.self, "the service started"));
 }
 
-// The machine that was put out may have restarted, and beaten the warm spare to the place.
-bool Primary::joiner_keeps_spare_out() const {
-  const std::optional<StandbyPlace>& loser = session_.record().standby;
-  return replica_.has_warm_spare && loser && peer_->member() &&
-         loser->member.name == peer_->member()->name;
-}
-
-// A copier that is at work may send nothing for a while.
-bool Primary::join_stands_still() const {
-  const bool awaits_image = checkpointer_ && checkpointer_->last_confirmed() == 0 &&
-                            peer_->last_ack().copier_is_loaded == 0;
-  const Duration still_for = awaits_image ? checkpointer_->join_still_ms() * 1ms : 0ms;
-  return std::max(still_for, peer_->unheard_for()) >
-         tuning::kJoinStandsStillAfter + 2 * replica_.environment.distance();
-}
-
-// There is one link, and a joiner that gets nowhere must not keep another machine from it.
-void Primary::end_joiners_turn() {
-  if (peer_->unheard_for() > tuning::kWinnerWelcomesWithin + 2 * replica_.environment.distance() &&
-      !peer_->member())
-    return peer_->lose("it never said hello");
-  const bool standby_asks =
-      standby_writes() && replica_.has_caller() && !replica_.settings.pause_when_alone;
-  const bool another_waits = joiner_keeps_spare_out() || standby_asks;
-  if (another_waits && join_stands_still() && replica_.clocks.now < replica_.overtime_ends_at())
-    peer_->lose("its join stood still, and another machine was waiting");
-}
-
 void Primary::keep_joiner() {
-  if (is_pairing()) end_joiners_turn();
   std::optional<std::string> fault = peer_fault();
   backups_tenure_ = fault ? Tenure::kEnding : Tenure::kWelcome;
   if (fault) {
@@ -173,8 +106,7 @@ void Primary::keep_joiner() {
   Record next = session_.record();
   next.backup = peer_->member();
   next.standby.reset();
-  joiner_keeps_spare_out() ? replica_.count_on_spare() : replica_.forget_spare();
-  replica_.has_warm_spare |= peer_->last_ack().counts_on_spare != 0;
+  replica_.forget_spare();
   replica_.environment.log(
       fmt::format("{} has caught up, and enters the record.", next.backup->name));
   session_.swap(std::move(next));
@@ -193,13 +125,8 @@ void Primary::keep_backup() {
   backups_tenure_ = drops ? Tenure::kEnding : Tenure::kWelcome;
   // One machine releases at a time.
   if (!drops || (peer_ && peer_->may_release())) return;
-  const Duration waited =
-      std::max({hold_timer_.longest_wait(replica_.clocks.awake), controller_.oldest_output(),
-                peer_ ? peer_->unheard_for() : Duration{}});
   if (replica_.has_warm_spare) triage_.on_trying_without(session_.record().backup->name);
-  const bool backup_is_sick = controller_.backup_must_go() == Cause::kBackup ||
-                              (peer_ && peer_->last_ack().leaving != Leaving::kNo);
-  replica_.swap_partner_out(replica_.eviction(*fault, waited, backup_is_sick));
+  session_.swap(replica_.eviction(*fault));
 }
 
 void Primary::repair_rollback() {
@@ -210,8 +137,6 @@ void Primary::repair_rollback() {
 }
 
 void Primary::drop_peer() {
-  // A pair that parts because of its load needs all the relief that it can get.
-  if (controller_.backup_must_go() && !is_pairing()) replica_.other_spare_fed_at = Time::min();
   controller_.on_backup_gone();
   delivery_probe_.on_backup_gone();
   replica_.health.path_probe.on_backup_gone();
@@ -261,7 +186,7 @@ bool Primary::accepts_link() const {
     return false;
   return replica_.settings.mode != Mode::kSolo && !peer_ && !founding_ && !session_.swapping() &&
          !session_.record().backup && session_.trust() == ArbiterSession::Trust::kSound &&
-         (is_pairing() || (started() && controller_.admits_backup()));
+         (awaits_backup() || (started() && controller_.admits_backup()));
 }
 
 void Primary::on_link_up() {
@@ -282,7 +207,7 @@ void Primary::on_link_down(const std::string& reason) {
 }
 
 void Primary::on_guest_lost(const std::string& how) {
-  if (session_.record().disks.empty() && !session_.record().backup && !is_pairing() &&
+  if (session_.record().disks.empty() && !session_.record().backup && !session_.record().standby &&
       !session_.swapping()) {
     return replica_.environment.fail(
         fmt::format("The guest {}, and no backup has its state.", how));
@@ -364,9 +289,6 @@ void Primary::step_down() {
   const Record& record = session_.record();
   if (switchover_phase_ != SwitchoverPhase::kDemoted || record.backup != replica_.self) {
     replica_.primary_heard_at = released_at_;
-    replica_.guest_fared_worse = suspicion_.exists() && record.stands_by(replica_.self);
-    replica_.was_left_out_on_trial =
-        last_ailment_ == Health::kLeftOutOnTrial && record.stands_by(replica_.self);
     return become(record.stands_by(replica_.self) ? RoleName::kStandby : RoleName::kSpare,
                   fmt::format("{} is the primary in epoch {}: {}.", record.primary.name,
                               record.epoch, record.reason));

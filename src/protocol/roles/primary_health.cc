@@ -239,7 +239,7 @@ Readings Primary::readings() const {
 bool Primary::awaits_probes() const {
   // A deploy may outlast a client's patience with ARP.
   if (deploy_.holds_input()) return true;
-  if (triage_.seeks_evidence() || (is_pairing() && replica_.egress.has_lease())) return true;
+  if (triage_.seeks_evidence()) return true;
   // While it is out of touch, another may announce the address: see Canvass.
   if (!session_.record().backup || !peer_) return session_.is_out_of_touch(Duration{});
   const bool has_gateway = replica_.health.gateway_probe.gateway() != nullptr;
@@ -322,7 +322,7 @@ void Primary::describe(Status& status) const {
                         session_.trust() == ArbiterSession::Trust::kSound;
   if (peer_) status.spare = std::min(peer_->last_ack().spare, Warmth::kWarm);
   status.note = session_.record().backup ? "" : note_;
-  if (is_pairing()) {
+  if (awaits_backup() && session_.record().standby) {
     status.note =
         fmt::format("Output waits for a new backup, because {}.", session_.record().reason);
   } else if (!status.serving) {

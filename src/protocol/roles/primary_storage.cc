@@ -41,9 +41,7 @@ void Primary::meet_partners_disk() {
 void Primary::keep_disks() {
   update_clearance();
   change_disks();
-  // Nothing leaves beside a standby, and the two judge each other by the pace of their writes.
-  if (!session_.record().standby)
-    session_.hasten_notice(deploy_.is_under_way() ? UINT64_MAX : replica_.outflow.gate().covered());
+  session_.hasten_notice(deploy_.is_under_way() ? UINT64_MAX : replica_.outflow.gate().covered());
   if (!may_replace_for_disk()) return;
   replica_.replaced_for_disk_at = replica_.clocks.now;
   is_replacing_backup_ = !disks_.own_absence();
@@ -63,8 +61,7 @@ void Primary::send_clearance() {
 // A replica that has been put out keeps its disk's place for as long as it keeps its own.
 void Primary::change_disks() {
   const Record& record = session_.record();
-  const bool may_release =
-      record.backup || (!record.standby && !replica_.settings.pause_when_alone);
+  const bool may_release = !awaits_backup();
   const bool may_swap = !founding_ && !session_.swapping() &&
                         (may_release || record.disks.empty()) &&
                         switchover_phase_ != SwitchoverPhase::kDemoted &&
@@ -288,7 +285,7 @@ Obstacle Primary::disks_obstacle() const {
 void Primary::describe_disks(Status& status) const {
   status.uses_input_log = output_leaves_by_log();
   // The standby may yet take over with the state that it had, and a joiner with that of its cut.
-  const bool is_changing = is_pairing() || (has_cut() && !session_.record().backup);
+  const bool is_changing = has_cut() && !session_.record().backup;
   status.has_unsaved_order = (is_changing ? 0 : disks_.cleared_batch()) < last_orders_batch_;
   const bool has_none = replica_.settings.stores && session_.record().disks.empty();
   if (!status.serving || (!has_none && disk_wait() < tuning::kNotServingOnceDisksTake)) return;

@@ -17,7 +17,6 @@
 #include "protocol/link/messages.h"
 #include "protocol/link/miscompares.h"
 #include "protocol/link/status.h"
-#include "protocol/link/summoner.h"
 #include "protocol/link/switchover.h"
 #include "protocol/lockstep/comparator.h"
 #include "protocol/membership/canvass.h"
@@ -58,20 +57,8 @@ struct Replica {
     has_warm_spare = false;
     spare_counted_at = Time::min();
   }
-  void note_failed_join(uint64_t epoch) {
-    join_failed_at = clocks.now;
-    join_failed_in_epoch = epoch;
-  }
-  // So this machine's link works, and another machine lives.
-  bool has_caller() const { return clocks.now < asked_at + tuning::kCallerCountsFor; }
-  // The record in which this replica has put its partner out. Output has `waited` that long.
-  Record eviction(const std::string& reason, Duration waited, bool partner_is_sick) const;
-  // The gate of rule 25, which each swap that takes a partner out of the record passes. It asserts
-  // that the partner has had its turn to pair. If not, that becomes or stays the standby.
-  void swap_partner_out(Record next);
-  // Of a record that has a standby: when the primary waits no longer even for a pair that may yet
-  // form. Where nobody may go alone there is no hurry, and so no overtime.
-  Time overtime_ends_at() const;
+  // The record in which this replica has put its partner out, to stand by.
+  Record eviction(const std::string& reason) const;
 
   Environment& environment;
   const Settings settings;
@@ -98,8 +85,6 @@ struct Replica {
   std::optional<InheritedLink> inherited_link;  // only while one role is replaced by the next
   bool hands_on_table = false;                  // likewise: `comparator` is of use to the next
   bool took_over_from_stuck_guest = false;      // likewise
-  bool guest_fared_worse = false;               // likewise, by the twin's AnswerGuard
-  bool was_left_out_on_trial = false;           // likewise
   bool guest_has_never_run = false;             // likewise, of a joiner whose guest is sound
   InputQueue input_queue;
   uint64_t replayed_segments = 0;
@@ -108,11 +93,7 @@ struct Replica {
   Time other_spare_fed_at = Time::min();
   Time spare_counted_at = Time::min();
   bool has_warm_spare = false;  // when the partner was last heard
-  Summoner summoner{environment, clocks, last_request_id};
   Time join_failed_at = Time::min();
-  uint64_t join_failed_in_epoch = 0;
-  uint64_t gate_refused_in_epoch = 0;
-  Time asked_at = Time::min();                // for its testimony
   std::optional<RestartOrder> restart_order;  // the latest, which may be void
   bool leaving = false;                       // see Node::leave()
 

@@ -8,10 +8,8 @@ namespace abreast::replica {
 namespace {
 
 constexpr Duration kReadEvery = 100ms;
-// Clients wait while a primary pairs, and a warm spare is the last to hear that its source has
-// died.
+// A warm spare is the last to hear that its source has died.
 constexpr Duration kWarmSpareReadsEvery = 40ms;
-constexpr Duration kReadWhilePairingEvery = 15ms;
 constexpr Duration kCopyReadsEvery = 1s;  // its agent watches for places
 constexpr Duration kArbiterIsLostAfter = 3 * kCopyReadsEvery;
 // Living replicas keep writing their record.
@@ -20,11 +18,10 @@ constexpr Duration kLeastSilenceOfTheDead = 2s;
 constexpr Duration kWelcomeWithin = 4s;
 // A backup that refuses is feeding another spare, most likely for good.
 constexpr Duration kAskForFeedEvery = 1s;
+constexpr Duration kRefusalComesWithin = 100ms;
 constexpr Duration kAskAgainIfUnlike = 10s;
 // What is known of another spare's feed is believed for this long.
 constexpr Duration kOtherSpareIsWarmFor = 3s;
-// That spare reads the record a few times meanwhile, so if it has not joined by then, it won't.
-constexpr Duration kWarmSpareJoinsWithin = 500ms;
 // After a power cut, the other machine whose disk counted has read it, and has little to be sent.
 // A primary that has just come back may turn everyone away at first.
 constexpr Duration kOtherDiskJoinsWithin = 2s;
@@ -86,7 +83,6 @@ Time Spare::advance() {
   if (is_being_fed() && replica_.environment.certificate_has_expired())
     on_link_down("this machine's certificate has expired, and so it could not join");
   const Duration read_every = this->read_every();
-  summon_if_due();
   if (now >= read_at_ + read_every) read_record();
   if (is_fed_without_arbiter() && now >= next_question_) {
     next_question_ = now + kAskForFeedEvery;
@@ -130,22 +126,9 @@ void Spare::recover() {
   recovery_.load();
 }
 
-Duration Spare::read_every() {
+Duration Spare::read_every() const {
   if (replica_.only_keeps_copy) return kCopyReadsEvery;
-  if (record_ && replica_.summoner.is_urgent(*record_)) return kReadWhilePairingEvery;
   return warmth() == Warmth::kWarm ? kWarmSpareReadsEvery : kReadEvery;
-}
-
-// A cold spare that the primary has turned away knows only that another was quicker.
-void Spare::summon_if_due() {
-  if (!record_ || !record_->standby ||
-      replica_.join_epoch.value_or(record_->epoch) != record_->epoch)
-    return;
-  if (turned_away_in_epoch_ == record_->epoch && copy_advanced_at_ == Time::min()) return;
-  if (defers_to_warm_spare() || record_->standby->member.shares_host_with(replica_.self)) return;
-  if (!replica_.summoner.advance(*record_, /*has_welcomed=*/false)) return;
-  replica_.summoner.dial(*record_);
-  call_ = Call{.heard_at = replica_.clocks.now, .epoch = record_->epoch, .summons = true};
 }
 
 void Spare::read_record() {
@@ -229,7 +212,7 @@ void Spare::look_for_place(const Record& record, int64_t version) {
         "`abreast restore-record` on the primary. If no machine is one, `abreast create "
         "--discard-state` gives a new permit.");
   } else if (names_us && record.standby) {
-    set_note(fmt::format("Waiting for {} to take over.", record.standby->member.name));
+    set_note(fmt::format("Waiting for {} to take over.", record.standby->name));
   } else if (names_us && !record.backup && !record.disks.empty()) {
     set_note("This machine was the last primary. Waiting to see whether the service is down.");
   } else if (names_us && !record.backup) {
@@ -245,14 +228,12 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     set_note(fmt::format("The primary is on this host too, {}.", replica_.self.host));
   } else if (replica_.join_epoch.value_or(record.epoch) != record.epoch) {
     note_ = "Waiting for a claim to the empty place.";
-  } else if (!record.standby && !replica_.health.triage.is_fit_to_join()) {
+  } else if (!replica_.health.triage.is_fit_to_join()) {
     set_note("Waiting to join, since this machine is losing frames or keeps standing still.");
-  } else if (!record.standby && replica_.clocks.now < defers_to_disk_until_) {
+  } else if (replica_.clocks.now < defers_to_disk_until_) {
     set_note("Waiting to join, since another machine has the state on its disk.");
   } else if (replica_.settings.mode != Mode::kSolo && !defers_to_warm_spare() &&
-             ((replica_.summoner.is_urgent(record) &&
-               replica_.join_failed_in_epoch != record.epoch) ||
-              replica_.clocks.now >= replica_.join_failed_at + tuning::kFailedJoinerDefersFor)) {
+             replica_.clocks.now >= replica_.join_failed_at + tuning::kFailedJoinerDefersFor) {
     dial(record.primary.address, std::nullopt);
   }
 }
@@ -292,7 +273,7 @@ bool Spare::defers_to_warm_spare() const {
   // It may be the warm one itself, and have been turned away by a backup that was about to leave.
   if (opened_at < copy_advanced_at_ + kOtherSpareIsWarmFor) return false;
   return opened_at < replica_.other_spare_fed_at + kOtherSpareIsWarmFor &&
-         replica_.clocks.now < opened_at + kWarmSpareJoinsWithin;
+         replica_.clocks.now < opened_at + tuning::kWarmSpareJoinsWithin;
 }
 
 void Spare::dial(const std::string& address, std::optional<Member> source) {
@@ -328,7 +309,6 @@ void Spare::on_link_up() {
   if (!call_) return;
   call_->heard_at = replica_.clocks.now;
   call_->stage = Call::Stage::kConnected;
-  if (call_->summons) replica_.summoner.summon();
 }
 
 void Spare::on_link_down(const std::string& reason) {
@@ -336,16 +316,10 @@ void Spare::on_link_down(const std::string& reason) {
   const std::optional<Call> call = call_;
   const Time now = replica_.clocks.now;
   hang_up();
-  if (call && call->summons) {
-    read_at_ = Time::min();
-    return;
-  }
-  if (call && !call->source && call->stage == Call::Stage::kConnected) {
-    turned_away_in_epoch_ = call->epoch;
-    // One that is turned away hears so at once. This one has held the primary's link.
-    if (now > call->heard_at + tuning::kWinnerWelcomesWithin / 2)
-      replica_.note_failed_join(call->epoch);
-  }
+  // One that is turned away hears so at once. This one has held the primary's link.
+  if (call && !call->source && call->stage == Call::Stage::kConnected &&
+      now > call->heard_at + kRefusalComesWithin)
+    replica_.join_failed_at = now;
   if (!call || !call->source) return set_note(fmt::format("Cannot join the primary: {}.", reason));
   if (call->stage == Call::Stage::kFed) {
     replica_.environment.log(
@@ -461,10 +435,6 @@ bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
     return true;
   }
   replica_.other_spare_fed_at = Time::min();
-  // The primary was waiting for a warm spare, and this cold one has been quicker.
-  const std::optional<StandbyPlace>& place = welcome.record.standby;
-  if (place && place->attempt == 1 && place->window_ms > 0 && copy_advanced_at_ == Time::min())
-    replica_.count_on_spare();
   replica_.secret = welcome.secret;
   replica_.history = welcome.history;
   replica_.meet_partner(welcome.terms);

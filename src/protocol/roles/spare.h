@@ -47,12 +47,10 @@ class Spare : public Role {
     Time heard_at;
     Stage stage = Stage::kDialling;
     uint64_t epoch = 0;
-    bool summons = false;          // it is to the standby
     uint64_t offered_release = 0;  // until that has been answered
   };
 
-  Duration read_every();
-  void summon_if_due();
+  Duration read_every() const;
   void read_record();
   bool is_fed_without_arbiter() const;
   void forget_void_permit(const Record& record, const ArbiterReply& reply);
@@ -89,7 +87,6 @@ class Spare : public Role {
   std::optional<uint64_t> permit_;
   uint64_t first_read_with_permit_ = 0;  // an earlier one may be older than the permit's record
   std::optional<Call> call_;
-  uint64_t turned_away_in_epoch_ = 0;
   Time next_feed_dial_{};
   std::optional<Time> place_open_since_;
   Time defers_to_disk_until_ = Time::min();
