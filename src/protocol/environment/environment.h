@@ -18,6 +18,7 @@
 #include "protocol/checkpoint/throttle.h"
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/deploy_port.h"
+#include "protocol/environment/seat_port.h"
 #include "protocol/environment/store_port.h"
 #include "protocol/wire/guest_records.h"
 #include "protocol/wire/tcp.h"
@@ -272,6 +273,7 @@ class Environment : public GuestPort,
                     public LinkPort,
                     public ImagePort,
                     public FeedPort,
+                    public SeatPort,
                     public StorePort,
                     public DeployPort,
                     public ArbiterPort,

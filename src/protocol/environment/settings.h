@@ -52,6 +52,9 @@ struct Settings {
   std::string name;
   std::string host;
   std::string link_address;
+  // Machines to call whether or not the record names them, such as a keeper that can't call back.
+  std::vector<std::string> seat_addresses;
+  bool runs_guest = true;  // or else this is a keeper, which only votes and keeps commits
   wire::Ipv4Address service_address;
   wire::MacAddress mac{};
   std::optional<wire::MacAddress> shared_mac;  // if both replicas are to hear: see SharedMac

@@ -60,6 +60,9 @@ class Node {
   void on_message(Bytes message);
   void on_image(ImageEvent event, uint64_t checkpoint);
 
+  // See SeatPort. It names its sender, and may be anything.
+  void on_seat_message(Bytes /*message*/) {}
+
   // The replies from now on are another arbiter's, such as a copy of the one before.
   void on_arbiter_replaced();
   void on_arbiter_reply(const ArbiterReply& reply);
