@@ -18,6 +18,7 @@
 #include "protocol/checkpoint/throttle.h"
 #include "protocol/environment/clocks.h"
 #include "protocol/environment/deploy_port.h"
+#include "protocol/environment/keeper_port.h"
 #include "protocol/environment/seat_port.h"
 #include "protocol/environment/store_port.h"
 #include "protocol/wire/guest_records.h"
@@ -275,6 +276,7 @@ class Environment : public GuestPort,
                     public FeedPort,
                     public SeatPort,
                     public StorePort,
+                    public KeeperPort,
                     public DeployPort,
                     public ArbiterPort,
                     public Platform {};

@@ -1,5 +1,5 @@
 abreast_library(store
-  SOURCES archive.cc entries.cc input_ring.cc journal.cc loader.cc log_reader.cc memory_disk.cc segment.cc store.cc survey.cc writer.cc
+  SOURCES archive.cc entries.cc holding.cc input_ring.cc journal.cc loader.cc log_reader.cc memory_disk.cc segment.cc store.cc survey.cc writer.cc
   USES memory fmt::fmt OpenSSL::Crypto)
 
 abreast_test(store_test SOURCES archive_test.cc input_ring_test.cc store_test.cc USES store)

@@ -12,6 +12,10 @@ struct Position {
   uint64_t epoch = 0;
   uint64_t batch = 0;
 
+  // An epoch has one primary, so `later` is then this checkpoint, or has come from it.
+  bool leads_to(const Position& later) const {
+    return restoration == later.restoration && epoch == later.epoch && batch <= later.batch;
+  }
   auto operator<=>(const Position&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
