@@ -11,6 +11,7 @@ from lab.fleet import SMALL_PAIRS
 
 MAIN_LAB = {"cards": 16_777_216, "inject": "stack"}
 MAIN_LOAD = {"connections": 40_000, "rate": 60_000, "hw_share": 0.001, "warm_up": 3}
+MAIN_LOAD |= {"pipelined_share": 0.02, "split_share": 0.005, "large_share": 0.001}
 
 SHARED, LOCAL = ({"churn": 500, "churn_from": source} for source in ("shared", "local"))
 THIN = {"link_mbit": 2000}

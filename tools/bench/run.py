@@ -55,6 +55,7 @@ class Run:
             | {"stolen_s": self.watcher.stolen_s},
             "costs": self._costs(),
             "pair": self._pair(),
+            "from_first": self._from_first(),
             "network": self._network(),
             "latencies": {name: self.result[name] for name in LATENCIES},
         }
@@ -92,6 +93,7 @@ class Run:
             "duration": self.seconds,
             "ledger": ledger_path(self.lab),
             "timeline": self.timeline_path,
+            "each_second": True,
             **self.settings.load,
             **changes,
         }
@@ -101,6 +103,14 @@ class Run:
             print(f"The limit on open files allows a bare server only {most} connections.")
             options["connections"] = most
         return options
+
+    def _from_first(self) -> dict[str, list[float]]:
+        """Shops open all at once, so these have the warm-up too."""
+        first, *later = [each["max_ms"] for each in self.result["seconds"]] or [0]
+        return {
+            "from_first_p50_p99_p999_max_ms": list(self.result["from_first_request"].values()),
+            "longest_of_first_median_worst_second_ms": [first, statistics.median(later or [0]), max(later or [0])],
+        }
 
     def _costs(self):
         options, memory, costs = self.lab.options, memory_mib(self.lab), {}

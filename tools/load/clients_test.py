@@ -116,6 +116,14 @@ class LoadTest(ClientTest):
         counts = [int(row["count"]) for row in csv.DictReader(timeline)]
         self.assertEqual(sum(counts), result["measured"])
 
+    def test_requests_of_every_shape_are_answered_and_keep_the_rate(self):
+        command = LOAD + ["--rate", 4000, "--duration", 1.9, "--each-second"]
+        command += ["--pipelined-share", 0.5, "--split-share", 0.5, "--large-share", 0.2]
+        result = self.finish(self.start(command), 0)
+        self.assertAlmostEqual(result["measured"], 7600, delta=760)
+        self.assertEqual([each["second"] for each in result["seconds"]], [0, 1])
+        self.assertEqual(result["from_first_request"]["max_ms"], max(each["max_ms"] for each in result["seconds"]))
+
     def test_used_cards_pass_only_with_opening_inquiries(self):
         command = LOAD + ["--duration", 0.5, "--workers", 2, "--seed", 1]
         self.finish(self.start(command), 0)

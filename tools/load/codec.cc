@@ -161,6 +161,7 @@ void write_request(const Exchange& exchange, std::time_t now, std::string& outpu
   if (exchange.moves_money()) bitmap |= bits(4, 42, 49);
   if (exchange.hardware_code) bitmap |= bit(48);
   if (exchange.chip_data) bitmap |= bit(55);
+  if (exchange.is_large) bitmap |= bits(55, 62, 63);
   // Some terminals always send the second bitmap.
   if (exchange.connection % 4 == 3) bitmap |= bit(1);
 
@@ -175,7 +176,12 @@ void write_request(const Exchange& exchange, std::time_t now, std::string& outpu
   if (exchange.moves_money()) body += kMerchant;
   if (exchange.hardware_code) body += "002HW";
   if (exchange.moves_money()) body += kCurrency;
-  if (exchange.chip_data) body.append(padded(kChipData.size(), 3)).append(kChipData);
+  if (exchange.is_large) {
+    // The server ignores these three fields, each of which is as long as a field can be.
+    for (char filler : {'F', '0', 'Z'}) body.append("999").append(999, filler);
+  } else if (exchange.chip_data) {
+    body.append(padded(kChipData.size(), 3)).append(kChipData);
+  }
   if (is_echo) body += "301";
 
   append_big_endian(body.size(), 2, output);

@@ -32,6 +32,8 @@ std::vector<Exchange> every_sort_of_request() {
       {.card = 99, .kind = Kind::kInquiry},
       {.card = 7, .kind = Kind::kMistypedCard},
       {.kind = Kind::kEcho},
+      {.card = 2, .amount_cents = 5, .kind = Kind::kPurchase, .chip_data = true, .is_large = true},
+      {.kind = Kind::kEcho, .is_large = true},
   };
 }
 

@@ -55,7 +55,12 @@ void Connections::queue(uint32_t index, Exchange request, Time intended) {
   start(connection, request);
 }
 
-void Connections::flush(uint32_t index) { transmit(connections_[index]); }
+void Connections::flush(uint32_t index, std::optional<double> cut_at) {
+  Connection& connection = connections_[index];
+  const auto bytes = static_cast<double>(connection.output.size());
+  if (cut_at && bytes > 1) transmit(connection, 1 + static_cast<size_t>(*cut_at * (bytes - 1)));
+  transmit(connection);
+}
 
 void Connections::redial(uint32_t index, bool by_reset) {
   Connection& connection = connections_[index];
@@ -122,10 +127,10 @@ void Connections::handle(Connection& connection, uint32_t events) {
   close_if_drained(connection);
 }
 
-void Connections::transmit(Connection& connection) {
+void Connections::transmit(Connection& connection, size_t most_bytes) {
   if (connection.output.empty() || connection.state == State::kConnecting) return;
   ssize_t sent = send(connection.call.socket.get(), connection.output.data(),
-                      connection.output.size(), MSG_NOSIGNAL);
+                      std::min(connection.output.size(), most_bytes), MSG_NOSIGNAL);
   if (sent >= 0) {
     connection.output.erase(0, sent);
   } else if (errno != EAGAIN) {

@@ -27,7 +27,8 @@ class Connections {
   void add();
   // The connection must be open or have just been added. Nothing leaves until flush().
   void queue(uint32_t index, Exchange request, Time intended);
-  void flush(uint32_t index);
+  // With `cut_at`, that share of the bytes leaves in a segment of its own, and the rest at once.
+  void flush(uint32_t index, std::optional<double> cut_at = {});
   // The connection must be open. Once its requests are answered it closes and is opened anew.
   void redial(uint32_t index, bool by_reset);
   // The connection must be open, with nothing outstanding.
@@ -58,7 +59,7 @@ class Connections {
   void start(Connection& connection, Exchange exchange);
   void finish(Connection& connection, Outcome outcome, Time now);
   void handle(Connection& connection, uint32_t events);
-  void transmit(Connection& connection);
+  void transmit(Connection& connection, size_t most_bytes = SIZE_MAX);
   void receive(Connection& connection, bool stream_has_ended);
   void take_answers(Connection& connection, std::string_view stream);
   void handle_end_of_stream(Connection& connection);

@@ -41,11 +41,12 @@ struct Exchange {
   Phase phase = Phase::kMeasured;
   bool hardware_code = false;
   bool chip_data = false;
+  bool is_large = false;
 
   Outcome outcome = Outcome::kWaiting;
   bool approved = false;
   std::array<char, 6> approval_code{};
-  std::array<uint8_t, 4> unused{};
+  std::array<uint8_t, 3> unused{};
   uint64_t sequence = 0;
   int64_t balance_cents = 0;
   uint64_t digest = 0;

@@ -59,6 +59,9 @@ void add_traffic_options(CLI::App& app, Options& options) {
   app.add_option("--card-skew", options.card_skew, "Zipf exponent")->check(skew);
   app.add_option("--connection-skew", options.connection_skew, "Zipf exponent")->check(skew);
   app.add_option("--seed", options.seed, "Repeats an earlier run's choices");
+  add_share(app, "--pipelined-share", options.pipelined_share, "Share sent four to a write");
+  add_share(app, "--split-share", options.split_share, "Share of writes that are cut in two");
+  add_share(app, "--large-share", options.large_share, "Share of requests of about 3 KB");
   app.add_option("--trickle", options.trickle_per_second, "Further connections a second")
       ->check(CLI::NonNegativeNumber);
   add_share(app, "--redial-share", options.redial_share, "Share of connections that redial");
@@ -122,6 +125,7 @@ std::optional<Options> parse_options(int argc, const char* const* argv, uint64_t
   add_seconds(app, "--clock-tolerance", options.clock_tolerance, "Seconds that field 7 may be off");
   app.add_option("--timeline", options.timeline_path, "CSV file of latency over time");
   app.add_flag("--histograms", options.histograms, "Give each of its rows a histogram");
+  app.add_flag("--each-second", options.each_second, "Give each second's figures in the result");
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& help) {

@@ -40,6 +40,9 @@ struct Options {
   double connection_skew = 0.8;
   uint64_t seed = 0;
   HardwareMix hardware;
+  double pipelined_share = 0;
+  double split_share = 0;
+  double large_share = 0;
   double trickle_per_second = 0;
   double redial_share = 0;
   Duration redial_period = 2s;
@@ -52,6 +55,7 @@ struct Options {
   Duration clock_tolerance = 2s;
   std::string timeline_path;
   bool histograms = false;
+  bool each_second = false;
 };
 
 // Gives nothing if only help was asked for. Throws Error on bad usage. `descriptor_limit` is how

@@ -15,6 +15,19 @@ double rounded_ms(Duration duration) { return std::round(to_milliseconds(duratio
 
 }  // namespace
 
+Report::Percentiles::Percentiles(const Histogram& latencies)
+    : p50(latencies.percentile(0.5)),
+      p99(latencies.percentile(0.99)),
+      p999(latencies.percentile(0.999)),
+      max(latencies.max()) {}
+
+nlohmann::ordered_json Report::Percentiles::json() const {
+  return {{"p50_ms", rounded_ms(p50)},
+          {"p99_ms", rounded_ms(p99)},
+          {"p999_ms", rounded_ms(p999)},
+          {"max_ms", rounded_ms(max)}};
+}
+
 Report::Report(const Options& options, WallClock clock, std::ostream& log, std::ostream& timeline)
     : options_(options),
       clock_(clock),
@@ -47,10 +60,14 @@ void Report::time(const Exchange& exchange) {
     longest_stall_ = wait;
     longest_stall_began_ = exchange.intended;
   }
-  if (exchange.phase == Phase::kMeasured && exchange.is_message()) {
-    latencies_.add(wait);
-    send_lags_.add(exchange.sent - exchange.intended);
-  }
+  if (!exchange.is_message() || exchange.phase == Phase::kOpening ||
+      exchange.phase == Phase::kClosing)
+    return;
+  from_first_.add(wait);
+  if (options_.each_second) open_seconds_[(exchange.intended - load_from_) / 1s].add(wait);
+  if (exchange.phase == Phase::kWarmUp) return;
+  latencies_.add(wait);
+  send_lags_.add(exchange.sent - exchange.intended);
 }
 
 void Report::count(const Exchange& exchange) {
@@ -65,6 +82,11 @@ void Report::count(const Exchange& exchange) {
 void Report::settle(Time horizon) {
   ledger_.settle(horizon);
   timeline_.settle(horizon);
+  while (!open_seconds_.empty() &&
+         load_from_ + (open_seconds_.begin()->first + 1) * 1s <= horizon) {
+    auto second = open_seconds_.extract(open_seconds_.begin());
+    seconds_.emplace_back(second.key(), Percentiles(second.mapped()));
+  }
 }
 
 std::string Report::take_progress() {
@@ -94,7 +116,7 @@ nlohmann::ordered_json Report::finish(Time measured_from, Time measured_until) {
 
   double seconds = std::max(0.0, rounded_ms(measured_until - measured_from) / 1000);
   double rate = seconds > 0 ? static_cast<double>(latencies_.count()) / seconds : 0;
-  return {
+  nlohmann::ordered_json result{
       {"ok", descriptions_.empty()},
       {"seed", options_.seed},
       {"workers", options_.workers},
@@ -113,6 +135,7 @@ nlohmann::ordered_json Report::finish(Time measured_from, Time measured_until) {
       {"p99_ms", rounded_ms(latencies_.percentile(0.99))},
       {"p999_ms", rounded_ms(latencies_.percentile(0.999))},
       {"max_ms", rounded_ms(latencies_.max())},
+      {"from_first_request", Percentiles(from_first_).json()},
       {"longest_stall_ms", rounded_ms(longest_stall_)},
       {"longest_stall_unix_ms", clock_.unix_ms(longest_stall_began_)},
       {"longest_setup_stall_ms", rounded_ms(longest_setup_stall_)},
@@ -125,6 +148,12 @@ nlohmann::ordered_json Report::finish(Time measured_from, Time measured_until) {
       {"cards_touched", ledger_.cards_touched()},
       {"cards_verified", ledger_.cards_verified()},
   };
+  if (options_.each_second) result["seconds"] = nlohmann::ordered_json::array();
+  for (const auto& [number, percentiles] : seconds_) {
+    result["seconds"].push_back({{"second", number}});
+    result["seconds"].back().update(percentiles.json());
+  }
+  return result;
 }
 
 }  // namespace abreast::load

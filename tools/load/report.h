@@ -15,6 +15,8 @@ class Report {
   Report(const Options& options, WallClock clock, std::ostream& log, std::ostream& timeline);
   Report(const Report&) = delete;
 
+  // When the first request may be due. Call it before any of the load's is added.
+  void begin_load(Time from) { load_from_ = from; }
   void add(const Exchange& exchange);
   void add(const Problem& problem);
 
@@ -32,6 +34,13 @@ class Report {
  private:
   static constexpr uint64_t kMaxDescribedPerFailure = 5;
 
+  struct Percentiles {
+    explicit Percentiles(const Histogram& latencies);
+    nlohmann::ordered_json json() const;
+
+    Duration p50, p99, p999, max;
+  };
+
   void time(const Exchange& exchange);
   void count(const Exchange& exchange);
   uint64_t failures(Failure failure) const { return failures_[static_cast<size_t>(failure)]; }
@@ -47,6 +56,10 @@ class Report {
 
   Histogram latencies_;
   Histogram send_lags_;
+  Time load_from_;
+  Histogram from_first_;                       // with the warm-up's
+  std::map<int64_t, Histogram> open_seconds_;  // by number. At most those of one `patience`
+  std::vector<std::pair<int64_t, Percentiles>> seconds_;
   Duration longest_stall_{};
   Time longest_stall_began_;
   Duration longest_setup_stall_{};

@@ -48,6 +48,24 @@ TEST_F(ReportTest, TimesRequestsFromWhenTheyWereDueAndCountsConnectsAsStalls) {
             "1200,0,0.000,0.000,0.000,700.000,0,\n");
 }
 
+TEST_F(ReportTest, TheFiguresFromTheFirstRequestHaveTheWarmUpButNoOpeningOrClosingInquiry) {
+  options_.each_second = true;
+  report_.begin_load(Time{500ms});
+  add(Kind::kEcho, Phase::kOpening, 0ms, 400ms);
+  add(Kind::kEcho, Phase::kWarmUp, 500ms, 2ms);
+  report_.settle(Time{1499ms});
+  add(Kind::kEcho, Phase::kWarmUp, 1499ms, 90ms);
+  add(Kind::kEcho, Phase::kMeasured, 3500ms, 3ms);
+  add(Kind::kMistypedCard, Phase::kClosing, 4000ms, 400ms);
+  auto result = finish();
+  EXPECT_EQ(result["max_ms"], 3);
+  EXPECT_EQ(result["from_first_request"]["max_ms"], 90);
+  ASSERT_EQ(result["seconds"].size(), 2);
+  EXPECT_EQ(result["seconds"][0]["max_ms"], 90);
+  EXPECT_EQ(result["seconds"][1]["second"], 3);
+  EXPECT_EQ(result["seconds"][1]["p50_ms"], 3);
+}
+
 TEST_F(ReportTest, EveryConnectionMustAnswerTheClosingEcho) {
   add(Kind::kConnect, Phase::kOpening, 0s, 1ms);
   add(Kind::kConnect, Phase::kMeasured, 1s, 1ms);

@@ -50,6 +50,7 @@ bool Supervisor::run() {
 
   Orders& orders = shared_.orders;
   orders.load_from = Clock::now() + kLoadNotice;
+  report_.begin_load(orders.load_from);
   if (options_.duration > 0s) {
     orders.load_until = std::min(orders.load_until.load(), measured_from() + options_.duration);
   }

@@ -79,14 +79,18 @@ void Worker::put_on_load() {
   trickles.next += trickles.interval * number_ / options_.workers;
 
   Time due = from + workload_.draw_gap();
+  Workload::Write write = workload_.draw_write();
   while (!connections_.all_failed()) {
     Time now = Clock::now();
     Time until = shared_.orders.load_until;
     if (now >= until && due >= until) return;
     bool stuck = false;
-    for (int i = 0; i < kMaxSendsBetweenPolls && due <= now && due < until && !stuck; ++i) {
-      stuck = !send_request(due, measured_from);
-      if (!stuck) due += workload_.draw_gap(due - measured_from);
+    for (int i = 0; i < kMaxSendsBetweenPolls && due <= now && due < until; ++i) {
+      stuck = !send(write, due, measured_from);
+      if (stuck) break;
+      for (int each = 0; each < write.requests; ++each)
+        due += workload_.draw_gap(due - measured_from);
+      write = workload_.draw_write();
     }
 
     connections_.set_phase(now < measured_from ? Phase::kWarmUp : Phase::kMeasured);
@@ -112,15 +116,17 @@ void Worker::close() {
   for_each_open_connection([&](uint32_t index) { connections_.hang_up(index); });
 }
 
-bool Worker::send_request(Time intended, Time measured_from) {
+bool Worker::send(const Workload::Write& write, Time intended, Time measured_from) {
   for (int draws = 0; draws < kMaxConnectionDraws; ++draws) {
     uint32_t index = workload_.draw_connection();
     if (!connections_.is_open(index)) continue;
-    Exchange request = workload_.draw_request(intended - measured_from);
     connections_.set_phase(intended < measured_from ? Phase::kWarmUp : Phase::kMeasured);
-    connections_.queue(index, request, intended);
-    connections_.flush(index);
-    mark_touched(request);
+    for (int each = 0; each < write.requests; ++each) {
+      Exchange request = workload_.draw_request(intended - measured_from);
+      connections_.queue(index, request, intended);
+      mark_touched(request);
+    }
+    connections_.flush(index, write.cut_at);
     return true;
   }
   // The request waits for a connection, on the clock, but not for ever.

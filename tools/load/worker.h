@@ -32,7 +32,7 @@ class Worker {
   void close();
 
   // Returns false if it found no open connection.
-  bool send_request(Time intended, Time measured_from);
+  bool send(const Workload::Write& write, Time intended, Time measured_from);
   void trickle();
   void mark_touched(const Exchange& request);
   void inquire_of_cards(bool only_touched);

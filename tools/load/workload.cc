@@ -42,6 +42,7 @@ Workload::Workload(const Options& options, uint32_t worker)
     : options_(options),
       random_(seeded(options.seed, worker, 0)),
       side_random_(seeded(options.seed, worker, 1)),
+      shape_random_(seeded(options.seed, worker, 2)),
       card_ranks_(options.cards, options.card_skew),
       card_stride_(scattering_stride(options.cards)) {
   std::vector<double> own_weights;
@@ -57,6 +58,16 @@ Workload::Workload(const Options& options, uint32_t worker)
   connection_picker_ = {own_weights.begin(), own_weights.end()};
 }
 
+Workload::Write Workload::draw_write() {
+  // The option is a share of requests, and this is the share of writes.
+  const double share = options_.pipelined_share;
+  const double pipelined_writes = share / (share + kPipelined * (1 - share));
+  Write write{.requests = draw_fraction(shape_random_) < pipelined_writes ? kPipelined : 1};
+  if (draw_fraction(shape_random_) < options_.split_share)
+    write.cut_at = draw_fraction(shape_random_);
+  return write;
+}
+
 Duration Workload::draw_gap(Duration elapsed) {
   constexpr double kMaxGapSeconds = 1e8;
   auto steps = static_cast<double>(std::max(elapsed, 0ns) / options_.step_period);
@@ -67,6 +78,7 @@ Duration Workload::draw_gap(Duration elapsed) {
 
 Exchange Workload::draw_request(Duration elapsed) {
   Exchange request = draw_purchase(random_);
+  request.is_large = draw_fraction(shape_random_) < options_.large_share;
   const HardwareMix& mix = options_.hardware;
   bool is_on = hardware_is_on(elapsed);
   if (draw_fraction(random_) < (is_on ? mix.share : mix.calm_share)) {

@@ -15,6 +15,14 @@ class Workload {
 
   uint32_t connections() const { return connections_; }
 
+  // Requests that are due together, and share a write.
+  struct Write {
+    int requests = 1;
+    std::optional<double> cut_at;  // This share of its bytes leaves by itself, before the rest.
+  };
+  static constexpr int kPipelined = 4;
+
+  Write draw_write();
   Duration draw_gap(Duration elapsed = {});
   // `elapsed` counts from the start of the measured part, so it is negative in the warm-up.
   Exchange draw_request(Duration elapsed);
@@ -32,6 +40,7 @@ class Workload {
   const Options& options_;
   Random random_;
   Random side_random_;
+  Random shape_random_;  // so that a seed gives the same requests, whatever their shapes
   Zipf card_ranks_;
   uint64_t card_stride_;
   uint32_t connections_;

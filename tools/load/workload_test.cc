@@ -25,6 +25,23 @@ TEST(Zipf, DrawsEachRankWithItsWeight) {
   }
 }
 
+TEST(Workload, EachShapeHasItsShare) {
+  Options options{
+      .cards = 1, .pipelined_share = 0.2, .split_share = 0.1, .large_share = 0.05, .workers = 1};
+  Workload workload(options, 0);
+  double requests = 0, pipelined = 0, split = 0, large = 0;
+  for (int i = 0; i < kDraws; ++i) {
+    Workload::Write write = workload.draw_write();
+    requests += write.requests;
+    pipelined += write.requests > 1 ? write.requests : 0;
+    split += write.cut_at ? 1 : 0;
+    large += workload.draw_request(0s).is_large ? 1 : 0;
+  }
+  EXPECT_NEAR(pipelined / requests, 0.2, 0.01);
+  EXPECT_NEAR(split / kDraws, 0.1, 0.005);
+  EXPECT_NEAR(large / kDraws, 0.05, 0.005);
+}
+
 TEST(Workload, TheWorkersRatesAddUpAndTheirGapsAreExponential) {
   Options options{.cards = 1, .requests_per_second = 9000, .workers = 3};
   double total_rate = 0;
