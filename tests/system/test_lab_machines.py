@@ -85,6 +85,22 @@ class Disks(SystemTest):
         while_off()
         lab.fault("restart")
 
+    def test_a_plain_disk_is_a_folder_of_the_hosts_that_a_kill_leaves_as_it_is(self):
+        lab = self.start_lab(mode="kernel", disk="plain")
+        folder = Path(lab.layout.disk("a"))
+        shell(lab, "a", "echo kept > unsynced")
+        self.assertEqual((folder / "unsynced").read_text(), "kept\n")
+        own_mounts = os.readlink(f"/proc/{lab.state().nodes['a'].process[0]}/ns/mnt")
+        self.assertEqual(shell(lab, "a", "readlink /proc/self/ns/mnt"), own_mounts)
+        for fault in ("slow-disk a", "fail-disk a"):
+            self.assertRaisesRegex(LabError, "plain disk has no faults", lab.fault, fault)
+        self.reboot(lab)
+        self.assertEqual(shell(lab, "a", "cat unsynced"), "kept")
+        self.reboot(lab, lambda: lab.fault("wipe a"))
+        self.assertEqual(shell(lab, "a", "ls"), "")
+        lab.command("down")
+        self.assertFalse(folder.exists())
+
     def test_a_kill_keeps_what_was_synced_and_nothing_else(self):
         lab = self.start_lab(mode="kernel")
         shell(lab, "a", "yes old | head -c 8192 | tee buffered > direct; echo kept > synced; sync -f .")

@@ -17,7 +17,7 @@ from lab.layout import built
 
 LAB_OPTIONS = (
     "mode inject timing cores cards churn churn_from threads work pairs spares "
-    "link_rtt link_mbit machine_pps machine_cores client_rtt client_loss client_rps storage disk_sync"
+    "link_rtt link_mbit machine_pps machine_cores client_rtt client_loss client_rps storage disk disk_sync"
 ).split()
 LOAD_OPTIONS = "connections rate hw_share card_skew connection_skew workers seed".split()
 BRIEF_WIDTH = 189

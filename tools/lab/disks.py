@@ -1,12 +1,14 @@
 """The machines' disks, seen from outside: their images, and the `abreast-disk` that serves each.
 
 A machine that is on has ext4, on a loop device, on a FUSE file, on DIR/MACHINE.disk. mounts.py
-stacks those up, and disk.cc says what the control file is.
+stacks those up, and disk.cc says what the control file is. With `--disk plain`, DIR/MACHINE.disk is
+a folder, with nothing between it and the machine: it has no faults, and never loses a write.
 """
 
 import contextlib
 import fcntl
 import os
+import shutil
 import signal
 import struct
 import time
@@ -36,17 +38,25 @@ def install(state: State) -> None:
     """Gives each machine an empty disk."""
     layout = state.layout
     first, *others = map(layout.disk, state.machines)
-    make_empty(first)
+    make_empty(state, first)
     for image in others:
-        processes.run(["cp", "--sparse=always", first, image])
+        _delete(image)
+        processes.run(["cp", "--recursive", "--sparse=always", first, image])
     for machine in state.machines:
         os.mkdir(layout.state_folder(machine))
     delay_syncs(state, state.machines)
 
 
-def make_empty(image: str) -> None:
+def _delete(disk: str) -> None:
     with contextlib.suppress(FileNotFoundError):
-        os.remove(image)
+        shutil.rmtree(disk) if os.path.isdir(disk) else os.remove(disk)
+
+
+def make_empty(state: State, image: str) -> None:
+    _delete(image)
+    if state.plain_disks:
+        os.mkdir(image)
+        return
     with open(image, "wb") as file:
         file.truncate(DISK_BYTES)
         processes.run([*FORMAT.split(), image])
@@ -142,4 +152,4 @@ def remove(layout: Layout, machines: list[str]) -> None:
     for name in os.listdir(layout.folder) if os.path.isdir(layout.folder) else []:
         machine = name.removesuffix(".disk")
         if machine != name and os.path.exists(layout.disk_control(machine)):
-            os.remove(layout.disk(machine))
+            _delete(layout.disk(machine))

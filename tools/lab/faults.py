@@ -96,8 +96,14 @@ def _slow(state, target):
         throttle.start(state, machine)
 
 
+def _with_drives(state: State, target: str) -> list[str]:
+    if state.plain_disks:
+        raise LabError("A plain disk has no faults. Start the lab without --disk plain.")
+    return _machines(state, target)
+
+
 def _slow_disk(state, target):
-    disks.delay_syncs(state, _machines(state, target), disks.SLOW_SYNC_MS)
+    disks.delay_syncs(state, _with_drives(state, target), disks.SLOW_SYNC_MS)
 
 
 def _crowd(state, target):
@@ -234,7 +240,7 @@ WITH_TARGET = {
     "slow": _slow,
     "crowd": _crowd,
     "slow-disk": _slow_disk,
-    "fail-disk": lambda state, target: disks.fail_writes(state.layout, _machines(state, target)),
+    "fail-disk": lambda state, target: disks.fail_writes(state.layout, _with_drives(state, target)),
     "respawn": lambda state, target: power.respawn(state, _machines(state, target)),
     "wipe": _wipe,
     **{action: _on_arbiter_data(action) for action in ("snapshot", "rollback")},

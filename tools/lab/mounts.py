@@ -18,7 +18,7 @@ from lab.layout import Layout
 from lab.state import State, locked
 
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
-MS_RDONLY, MS_NOATIME, MS_REC, MS_SLAVE, MNT_DETACH = 1, 1 << 10, 1 << 14, 1 << 19, 2
+MS_RDONLY, MS_NOATIME, MS_BIND, MS_REC, MS_SLAVE, MNT_DETACH = 1, 1 << 10, 1 << 12, 1 << 14, 1 << 19, 2
 LOOP_CTL_GET_FREE, LOOP_CONFIGURE, LO_FLAGS_AUTOCLEAR = 0x4C82, 0x4C0A, 4
 BLKRASET, READ_AHEAD_SECTORS = 0x1262, 16384
 LOOP_CONFIG = struct.Struct("II52xI240x")  # the file, the size of a block, and flags
@@ -58,7 +58,7 @@ def enter_machine(state: State, machine: str) -> None:
     with locked(layout.state_folder(machine)):
         while not _share_mounts(layout, machine, [node.process]):
             if not disks.has_power(layout, machine):
-                _make_mounts(layout, machine)
+                _make_mounts(layout, machine, state.plain_disks)
                 return
             others = processes.in_namespaces([layout.namespace_path(machine)])
             if _share_mounts(layout, machine, [each for each in others if each not in node.dying]):
@@ -72,26 +72,31 @@ def _share_mounts(layout: Layout, machine: str, candidates: list[list[int]]) -> 
     for pid, _ in filter(processes.is_alive, candidates):
         with contextlib.suppress(OSError):  # It has just ended.
             disk = os.stat(f"/proc/{pid}/root{layout.state_folder(machine)}")
-            if disk.st_dev != os.stat(layout.scratch).st_dev:
+            if disk.st_dev != os.stat(layout.scratch).st_dev or os.path.samestat(disk, os.stat(layout.disk(machine))):
                 join_network(layout, machine)
                 _join(f"/proc/{pid}/ns/mnt", CLONE_NEWNS)
                 return True
     return False
 
 
-def _make_mounts(layout: Layout, machine: str) -> None:
+def _make_mounts(layout: Layout, machine: str, is_plain: bool) -> None:
     folder, control = layout.state_folder(machine), layout.disk_control(machine)
-    with open("/dev/fuse", "r+b", buffering=0) as fuse, open("/proc/self/ns/mnt", "rb") as home:
+    with open("/proc/self/ns/mnt", "rb") as home:
         _call("unshare", CLONE_NEWNS)
         _call("mount", "", "/", None, MS_REC | MS_SLAVE, None)
-        options = f"fd={fuse.fileno()},rootmode=100600,user_id=0,group_id=0"
-        _call("mount", disks.PROGRAM, control, "fuse", 0, options)
-        _start_disk(layout, machine, fuse.fileno(), home.fileno())
+        if not is_plain:
+            with open("/dev/fuse", "r+b", buffering=0) as fuse:
+                options = f"fd={fuse.fileno()},rootmode=100600,user_id=0,group_id=0"
+                _call("mount", disks.PROGRAM, control, "fuse", 0, options)
+                _start_disk(layout, machine, fuse.fileno(), home.fileno())
     join_network(layout, machine)
     _call("umount2", "/sys", MNT_DETACH)
     _call("mount", layout.namespace(machine), "/sys", "sysfs", 0, None)
     try:
-        _mount_disk(control, folder)
+        if is_plain:
+            _call("mount", layout.disk(machine), folder, None, MS_BIND, None)
+        else:
+            _mount_disk(control, folder)
     except OSError as error:
         print(f"--- the disk of {machine} can't be mounted, so it has none: {error} ---", file=sys.stderr)
         _call("mount", "none", folder, "tmpfs", MS_RDONLY, "mode=755")

@@ -39,6 +39,7 @@ def parse_options(arguments):
     add("--mode", choices=(*PAIRED_MODES, "solo", *BARE_MODES), default="lockstep")
     add("--inject", choices=("none", "stack", "all"), default="stack")
     add("--storage", choices=("none", "checkpoint", "log"))
+    add("--disk", choices=("drive", "plain"), default="drive", help="plain: a folder, for timings")
     add("--disk-sync", type=_number(float, 10_000), default=0, metavar="MS", help="added to each")
     add("--cores", type=int, default=1, metavar="N", help="for each guest's threads")
     add("--pairs", type=_number(int, MOST_PAIRS), default=0, metavar="N", help="makes it a fleet")
@@ -75,6 +76,8 @@ def parse_options(arguments):
         parser.error(f"argument --spares: must be from 0 to {most}")
     if options.pairs and options.mode not in PAIRED_MODES:
         parser.error(f"argument --pairs: needs --mode {' or '.join(PAIRED_MODES)}")
+    if options.disk_sync and options.disk == "plain":
+        parser.error("argument --disk-sync: needs --disk drive")
     options.both_hear |= options.routed and options.timing == "fast"  # as `abreast init` has it
     if options.mode not in PAIRED_MODES:
         options.storage = "none"

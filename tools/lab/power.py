@@ -90,7 +90,7 @@ def wipe(state, machines):
         raise LabError(f"Machine {running[0]} is not off: kill it before wiping its disk.")
     disks.cut_power(state.layout, machines)
     for machine in machines:
-        disks.make_empty(state.layout.disk(machine))
+        disks.make_empty(state, state.layout.disk(machine))
 
 
 def freeze(state, names):

@@ -43,6 +43,7 @@ class State:
         self.throttles = saved.get("throttles", {})  # the daemons of `slow`, by machine
         self.crowds = saved.get("crowds", {})  # those of `crowd`
         self.stopping = saved.get("stopping", [])  # processes that live until `stop all` is over
+        self.plain_disks = saved.get("plain_disks", False)
         self.disk_sync_ms = saved.get("disk_sync_ms", 0)
         self.cores = saved.get("cores", {})  # of each machine and of "clients", with --machine-cores
 
