@@ -19,8 +19,8 @@ add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initialize
 
 option(ABREAST_TESTS "Build the tests" ON)
 # These two find errors of memory, races, and input that the parsers mishandle. They are off because
-# the programs run far slower, which was not measured. tools/sanitize and tools/fuzz turn them on,
-# in folders of their own, as `./run test` does. journal/fuzzing.md
+# the programs run far slower, which was not measured. `./run test` and tools/fuzz turn them on,
+# in folders of their own. journal/fuzzing.md
 set(ABREAST_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 option(ABREAST_FUZZ "Build the libFuzzer targets, which takes clang" OFF)
 if(ABREAST_FUZZ)
@@ -28,7 +28,7 @@ if(ABREAST_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 if(ABREAST_SANITIZE)
-  add_compile_options(-fsanitize=${ABREAST_SANITIZE} -fno-sanitize-recover=all -g)
+  add_compile_options(-fsanitize=${ABREAST_SANITIZE} -fno-sanitize-recover=all)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${ABREAST_SANITIZE})
 endif()

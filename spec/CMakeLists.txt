@@ -2,10 +2,12 @@ if(NOT ABREAST_TESTS)
   return()
 endif()
 
+file(GLOB models CONFIGURE_DEPENDS *.pml)
+
 # spin_test(NAME ARGUMENT...): one run of ./check. README.md describes each.
 function(spin_test name)
   add_test(NAME spin_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${ARGN})
-  set_tests_properties(spin_${name} PROPERTIES LABELS spin COST 20)  # so that they start first
+  set_tests_properties(spin_${name} PROPERTIES LABELS spin REQUIRED_FILES "${models}")
 endfunction()
 
 set(little_data -DINPUTS=1 -DCHECKPOINTS=1)

@@ -49,7 +49,8 @@ if(TARGET scavenger_test)
   target_link_options(scavenger_test PRIVATE -fno-sanitize=all LINKER:-z,now)
 endif()
 
-abreast_test(tracking_test SOURCES page_hashes_test.cc patched_stores_test.cc tracking_test.cc
+abreast_test(tracking_test CORES 8
+  SOURCES page_hashes_test.cc patched_stores_test.cc tracking_test.cc
   USES guest_driver mirror)
 if(TARGET tracking_test)
   target_link_options(tracking_test PRIVATE LINKER:--wrap=ioctl)

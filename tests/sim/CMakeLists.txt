@@ -10,14 +10,16 @@ target_link_libraries(abreast-sim PRIVATE simulator CLI11::CLI11)
 abreast_test(simulator_test SOURCES ${tests} USES simulator SHARDS 48)
 target_compile_definitions(simulator_test PRIVATE SCRIPTS="${CMAKE_CURRENT_SOURCE_DIR}/scripts")
 
-# Simulations have no real deadlines, and their many threads would starve the tests that do.
-set(when_idle chrt --idle 0)
 # The same sources always get the same seeds, so a second try can't clear a failure.
 function(sim_test name)
-  add_test(NAME sim_${name} COMMAND ${when_idle} $<TARGET_FILE:abreast-sim> ${ARGN}
-    --kept-scripts ${CMAKE_CURRENT_SOURCE_DIR}/scripts
-    --seed-of ${PROJECT_SOURCE_DIR}/src/protocol ${CMAKE_CURRENT_SOURCE_DIR})
+  add_test(NAME sim_${name} COMMAND ${seeded} $<TARGET_FILE:abreast-sim> ${ARGN}
+    --kept-scripts ${CMAKE_CURRENT_SOURCE_DIR}/scripts)
+  set_tests_properties(sim_${name} PROPERTIES LABELS seeds)
 endfunction()
+
+if(ABREAST_SANITIZE)
+  sim_test(sanitized --runs 100)
+endif()
 
 sim_test(seeds --runs 3750)
 sim_test(sick_machines --sick --runs 2600)
@@ -72,16 +74,17 @@ function(sim_catches patch)
   separate_arguments(options UNIX_COMMAND "${CMAKE_MATCH_2}")
   string(CONFIGURE "${options}" options)
   get_filename_component(bug ${patch} NAME_WE)
-  add_test(NAME sim_catches_${bug} COMMAND ${when_idle} ${PROJECT_SOURCE_DIR}/tools/plant ${bug}
+  add_test(NAME sim_catches_${bug} COMMAND ${PROJECT_SOURCE_DIR}/tools/plant ${bug}
     $<TARGET_FILE:abreast-sim> --seed 1 --until "^(${complaint})" ${options})
-  set_tests_properties(sim_catches_${bug} PROPERTIES
+  set_tests_properties(sim_catches_${bug} PROPERTIES LABELS planted REQUIRED_FILES ${patch}
     PASS_REGULAR_EXPRESSION "FAILED (seed [0-9]+:|to reach) ${complaint}")
 endfunction()
 
 # This script is marked for a known complaint of P1, which must excuse no other.
-add_test(NAME sim_mark_hides_no_wrong_byte COMMAND ${when_idle} ${PROJECT_SOURCE_DIR}/tools/plant
+add_test(NAME sim_mark_hides_no_wrong_byte COMMAND ${PROJECT_SOURCE_DIR}/tools/plant
   early_release ${PROJECT_BINARY_DIR}/tests/simulator_test --gtest_filter=*TakesNoOfferOfWindowBack)
 set_tests_properties(sim_mark_hides_no_wrong_byte PROPERTIES
+  LABELS planted REQUIRED_FILES ${PROJECT_SOURCE_DIR}/tests/planted/early_release.patch
   PASS_REGULAR_EXPRESSION "P1: port [0-9]+ was sent .*1 FAILED TEST")
 
 # Neither a spare nor a disk then makes up for a wrong verdict.

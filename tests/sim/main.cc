@@ -52,25 +52,6 @@ void name_seed(int signal) {
   std::signal(signal, SIG_DFL);
 }
 
-// A hash of the sources in these folders, other than tests. So a failure is not cleared by trying
-// again, nor by adding its script.
-uint64_t seed_of(const std::vector<std::string>& folders) {
-  uint64_t hash = 0;
-  for (const std::string& folder : folders) {
-    std::set<std::string> paths;
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(folder)) {
-      const std::string path = entry.path();
-      if (path.ends_with(".h") || (path.ends_with(".cc") && !path.ends_with("_test.cc")))
-        paths.insert(path);
-    }
-    for (const std::string& path : paths) {
-      std::ifstream file(path);
-      for (char byte = 0; file.get(byte);) hash = scramble(hash + static_cast<uint8_t>(byte));
-    }
-  }
-  return hash >> 16;
-}
-
 // The very same run is a scripted test, which fails unless it is marked for a known bug.
 bool is_kept(const Options& options, const Result& result) {
   if (options.kept_scripts.empty()) return false;
@@ -185,13 +166,11 @@ int run_all(const Options& options) {
 int main(int argc, char** argv) try {
   abreast::sim::Options options;
   CLI::App app("Runs Abreast's protocol among simulated guests, clients and faults.");
-  std::vector<std::string> folders;
   std::string path;
   std::vector<std::string> lines;
   auto* seed = app.add_option("--seed", options.first_seed,
                               "The first seed; by default the script's, or a fresh one");
-  app.add_option("--seed-of", folders, "Take it from a hash of the sources in these folders")
-      ->excludes(seed);
+  seed->envname("ABREAST_SEED");
   app.add_option("--script", path, "A file of choices, which overrule those of each seed");
   app.add_option("--kept-scripts", options.kept_scripts,
                  "Leave a failure to its own test if this folder has its script");
@@ -220,7 +199,6 @@ int main(int argc, char** argv) try {
   for (const std::string& line : lines) options.script.add(line);
   options.is_scripted = !path.empty() || !lines.empty();
   if (seed->empty()) options.first_seed = options.script.seed().value_or(options.first_seed);
-  if (!folders.empty()) options.first_seed = abreast::sim::seed_of(folders);
 
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   for (int signal : {SIGABRT, SIGSEGV}) std::signal(signal, abreast::sim::name_seed);

@@ -8,6 +8,6 @@ abreast_library(mirror
           write_log.cc write_protection.cc note_reader.cc patch_ledger.cc store_patcher.cc
   USES config launch memory net replica store_rewriter spdlog::spdlog)
 
-abreast_test(mirror_test
+abreast_test(mirror_test CORES 8
   SOURCES note_reader_test.cc parallel_streams_test.cc patch_ledger_test.cc populator_test.cc thread_pool_test.cc
   USES mirror)

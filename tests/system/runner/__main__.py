@@ -1,3 +1,4 @@
+import argparse
 import os
 import sys
 
@@ -5,30 +6,70 @@ SYSTEM_TESTS = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
 sys.path[:1] = [SYSTEM_TESTS, os.path.normpath(os.path.join(SYSTEM_TESTS, "../../tools"))]
 
 from runner import checks, system
+from runner.commands import seed
+from runner.jobs import run_all
 from runner.tally import Tally
 from support import SystemTest
 
 
-def main(names):
-    if names[:1] == [system.STORED]:
-        SystemTest.storage = None
-        names = names[1:] or system.ALSO_STORED
-    if names[:1] == ["--one"]:
-        return system.run_here(names[1])
+def parse():
+    parser = argparse.ArgumentParser("./run test", description="With no arguments, all that CI runs.", allow_abbrev=False)
+    parser.add_argument("names", nargs="*", metavar="NAME", help="only the system tests with one of these in their names")
+    only = parser.add_mutually_exclusive_group()
+    only.add_argument("--text", action="store_true", help="only the checks that need no build")
+    only.add_argument(
+        "--compute", nargs="*", choices=checks.PARTS, metavar="PART",
+        help=f"only what gives the same verdict on any machine: the text, and {', '.join(checks.PARTS)}, or those named",
+    )
+    only.add_argument("--real-time-units", action="store_true", help="only the unit tests that have deadlines")
+    only.add_argument(system.STORED, action="store_true", help="give the default storage to system tests that have none")
+    parser.add_argument("--without", nargs="+", choices=checks.PARTS, default=[], metavar="PART", help="leave these out")
+    options = parser.parse_args()
+    if options.names and (options.text or options.compute is not None or options.real_time_units):
+        parser.error("Names choose among the system tests, which this doesn't run.")
+    return options
+
+
+def compute(tally, parts):
+    checks.check_text(tally)
+    if checks.build(tally, only_for_labs=False):
+        tally.begin(f"Computing, with the seed {seed()}: {', '.join(parts)}")
+        run_all(checks.computing_jobs(tally, parts))
+
+
+def run_in_real_time(tally, jobs):
+    tally.begin(f"Running {len(jobs)} tests in real time, with the seed {seed()}")
+    os.sync()  # or the labs' syncs would wait behind what the builds have written
+    run_all(jobs)
+
+
+def main(options):
     sys.stdout.reconfigure(line_buffering=True)
+    os.environ["UBSAN_OPTIONS"] = "print_stacktrace=1"
+    seed()
     tally = Tally()
-    if names == ["--text"]:
+    parts = [part for part in options.compute or checks.PARTS if part not in options.without]
+    if options.text:
         checks.check_text(tally)
-        return tally.conclude()
-    if not names:
-        checks.check_text(tally)
-    if checks.build(tally, only_for_labs=bool(names)):
-        if not names:
-            checks.compute(tally)
-            checks.simulate(tally)
-            checks.run_unit_tests(tally)
-        system.run_matching(tally, names)
+    elif options.compute is not None:
+        compute(tally, parts)
+    elif options.real_time_units:
+        checks.build(tally, only_for_labs=False)
+        for build in checks.SANITIZED if "sanitizers" in parts else ():
+            checks.build_instrumented(tally, build)
+        if not tally.has_failed():
+            run_in_real_time(tally, checks.real_time_jobs(tally, parts))
+    elif options.names or options.stored:
+        if checks.build(tally, only_for_labs=True):
+            run_in_real_time(tally, system.jobs(tally, options.names or system.ALSO_STORED))
+    else:
+        system_jobs = system.jobs(tally, [])
+        compute(tally, parts)
+        if not tally.has_failed():
+            run_in_real_time(tally, checks.real_time_jobs(tally, parts) + system_jobs)
     return tally.conclude()
 
 
-sys.exit(main(sys.argv[1:]))
+if system.STORED in sys.argv:
+    SystemTest.storage = None
+sys.exit(system.run_here(sys.argv[2]) if sys.argv[1:2] == ["--one"] else main(parse()))

@@ -1,30 +1,28 @@
-"""Everything but the system tests: format, layers, links, build, CTest, lint and sanitizers."""
+"""Everything but the system tests: format, layers, links, builds, CTest, lint, sanitizers and fuzzers."""
 
-import os
-import re
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+import functools
+from collections.abc import Collection
 
 from lab.driver import RUN
-from lab.layout import BUILD, ROOT
-from runner import known_bugs, layers, links, lint, sources
-from runner.commands import CORES, as_root, run
-from runner.reasons import reason_in, stated
+from runner import ctests, known_bugs, layers, links, lint, sources
+from runner.builds import ADDRESS, FUZZING, PLAIN, THREAD, Build
+from runner.commands import run
+from runner.jobs import Job
+from runner.tally import Tally
 
-# A verdict that quotes a regular expression takes two lines.
-CTEST_LINE = re.compile(r"Test +#\d+: (\S+) \.*[ *]*(\w.*?)(?:\n\])? +([\d.]+) sec$", re.MULTILINE)
-GTEST_CASE = re.compile(r"^\[ RUN +\] (\S+)\n(.*?)^\[ +(?:OK|FAILED|SKIPPED) +\]", re.MULTILINE | re.DOTALL)
 TEST_PROGRAMS = (
     "chain_server clock_server file_server memory_server racing_server shifted_clock "
     "debian_linux older_linux linux_without_scan static_program threaded_server drawing_server sealing_plugin"
 ).split()
-CTEST_TIMEOUT_S = 1200
-SANITIZERS = ("address,undefined", "thread")
-# CTest's simulations and searches, which only compute. Its other tests have deadlines.
-COMPUTING = "^(sim|spin)_"
+# The parts of `--compute`.
+PARTS = ("lint", *ctests.COMPUTING, "sanitizers")
+SANITIZED = (ADDRESS, THREAD)
+# These have no other thread but one that disposes of a dead guest, and take minutes under the thread sanitizer.
+# chance_test also maps more images than it leaves addresses for.
+WITH_ONE_THREAD = ("guest_test", "tracking_test", "chance_test")
 
 
-def check_text(tally):
+def check_text(tally: Tally) -> None:
     """All that needs no build."""
     tally.record("clang-format", *run(["clang-format", "--dry-run", "--Werror", *sources.cpp()]))
     for name, check in (("layers", layers), ("links", links), ("known issues", known_bugs)):
@@ -33,70 +31,46 @@ def check_text(tally):
     lint.check_python(tally)
 
 
-def build(tally, only_for_labs):
+def build(tally: Tally, only_for_labs: bool) -> bool:
     tally.begin("Building")
-    cmake = ["flock", BUILD, "cmake", "--build", BUILD]
-    outcome = run([RUN, "build"] if only_for_labs else cmake)
+    outcome = run([RUN, "build"]) if only_for_labs else PLAIN.make()
     if only_for_labs and outcome.passed:
-        outcome = run([*cmake, "--target", *TEST_PROGRAMS])
+        outcome = PLAIN.make(TEST_PROGRAMS)
     return tally.record("build", *outcome)
 
 
-def _ctest(tally, *selection):
-    options = f"--output-on-failure --no-tests=error --timeout {CTEST_TIMEOUT_S} --parallel {CORES}"
-    outcome = run(as_root(["ctest", "--test-dir", BUILD, *options.split(), *selection]))
-    verdicts = CTEST_LINE.findall(outcome.output)
-    # What a failed test has printed follows its verdict.
-    outputs = CTEST_LINE.split(outcome.output)[CTEST_LINE.groups + 1 :: CTEST_LINE.groups + 1]
-    for (name, verdict, seconds), output in zip(verdicts, outputs):
-        tally.record(name, verdict == "Passed", float(seconds), stated(f"{verdict}. {reason_in(output)}"))
-    # CTest knows whole programs only, so their tests of known bugs are counted from its log.
-    log = Path(BUILD, "Testing/Temporary/LastTest.log")
-    for name, output in GTEST_CASE.findall(log.read_text(errors="replace") if verdicts else ""):
-        if bugs := known_bugs.met_in(output):
-            tally.record(name, True, 0, bugs=bugs)
-    if not outcome.passed:
-        print(outcome.output)
-        if all(verdict == "Passed" for _, verdict, _ in verdicts):
-            tally.record("ctest", False, outcome.seconds)
+def _tests_of(build: Build) -> list[ctests.Test]:
+    """Those that an instrumented build is for."""
+    tests = ctests.listed_in(build)
+    if build == FUZZING:
+        return [test for test in tests if "fuzzers" in test.labels]
+    tests = [test for test in tests if "gtest" in test.labels or test.name == "sim_sanitized"]
+    # What only computes has one thread.
+    return [test for test in tests if build != THREAD or not (test.computes or test.program in WITH_ONE_THREAD)]
 
 
-def _tool(tally, name, *arguments):
-    tally.record(" ".join([f"tools/{name}", *arguments]), *run([Path(ROOT, "tools", name), *arguments]))
+def build_instrumented(tally: Tally, build: Build) -> list[Job]:
+    """Builds only what its tests run, and returns those that compute."""
+    outcome = build.configure()
+    tests = _tests_of(build) if outcome.passed else []
+    if outcome.passed:
+        outcome = build.make({target for test in tests for target in test.targets})
+    is_built = tally.record(build.named("build"), *outcome)
+    return [test.job(tally) for test in tests if is_built and test.computes]
 
 
-def _side_by_side(tally, *jobs):
-    """Each job is a function of the tally, and its further arguments."""
-    with ThreadPoolExecutor(CORES) as pool:
-        for future in [pool.submit(function, tally, *arguments) for function, *arguments in jobs]:
-            future.result()
+def computing_jobs(tally: Tally, parts: Collection[str]) -> list[Job]:
+    """All that gives the same verdict on any machine, however crowded. The plain build must be up to date."""
+    jobs = [test.job(tally) for test in ctests.listed_in(PLAIN) if not test.labels.isdisjoint(parts)]
+    if "lint" in parts:
+        jobs += lint.cpp_jobs(tally)
+    builds = [*(SANITIZED if "sanitizers" in parts else ()), *([FUZZING] if "fuzzers" in parts else ())]
+    return jobs + [Job(functools.partial(build_instrumented, tally, each), 0, 0) for each in builds]
 
 
-def compute(tally):
-    """All that compiles, at once, so that no core stands idle."""
-    tally.begin("Linting, fuzzing, and building with the sanitizers")
-    # Three builds at full width would want over 2 GiB for each core.
-    os.environ.setdefault("CMAKE_BUILD_PARALLEL_LEVEL", str(max(1, CORES // 2)))
-    _side_by_side(
-        tally,
-        *((_tool, "sanitize", "--build-only", each) for each in SANITIZERS),
-        (_tool, "fuzz", "10"),
-        (lint.check_cpp,),
-    )
-
-
-def run_unit_tests(tally):
-    """These have deadlines, so no compiler may run beside them."""
-    tally.begin("Running the unit tests, plain and under the sanitizers")
-    _ctest(tally, "--exclude-regex", COMPUTING)
-    _side_by_side(tally, *((_tool, "sanitize", "--timed-only", each) for each in SANITIZERS))
-
-
-def simulate(tally):
-    """These have no deadlines, but would take the cores of tests that have."""
-    tally.begin("Simulating, plain and under the sanitizers, and checking the models")
-    _side_by_side(
-        tally,
-        (_ctest, "--tests-regex", COMPUTING),
-        *((_tool, "sanitize", "--simulator-only", each) for each in SANITIZERS),
-    )
+def real_time_jobs(tally: Tally, parts: Collection[str]) -> list[Job]:
+    """The unit tests that have deadlines, so that no compiler may run beside them. All must be built."""
+    tests = ctests.listed_in(PLAIN)
+    if "sanitizers" in parts:
+        tests += [test for build in SANITIZED for test in _tests_of(build)]
+    return [test.job(tally) for test in tests if not test.computes]

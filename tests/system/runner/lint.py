@@ -1,20 +1,17 @@
 """clang-tidy, flake8 and mypy."""
 
 import functools
-import hashlib
 import json
 import os
-import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lab.layout import BUILD, ROOT, built
-from runner import sources
-from runner.commands import CORES, WHEN_IDLE, run
+from runner import sources, verdicts
+from runner.builds import PLAIN
+from runner.commands import Outcome, run
+from runner.durations import expected_s
+from runner.jobs import Job
 from runner.tally import Tally
-
-# An empty file for each set of inputs in which clang-tidy has found nothing. All clones share it.
-CLEAN = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "abreast/clang-tidy")
 
 
 def check_python(tally: Tally) -> None:
@@ -23,41 +20,23 @@ def check_python(tally: Tally) -> None:
     tally.record("mypy", *run(["mypy", *(name for name in names if not sources.is_test(name))]))
 
 
-@functools.cache
-def _digest(path: str) -> bytes:
-    return hashlib.sha256(Path(BUILD, path).read_bytes()).digest()
+def _tidy(source: str, command: str) -> Outcome:
+    words = command.split()
+    check = functools.partial(run, ["nice", "clang-tidy", "--quiet", "-p", BUILD, source])
+    if inputs := PLAIN.files_read_for(words[words.index("-o") + 1]):
+        return verdicts.recall_or_run(f"clang-tidy {command}", [*inputs, f"{ROOT}/.clang-tidy"], check)
+    return check()  # It is not built.
 
 
-def _files_read() -> dict[str, list[str]]:
-    """For each object file, the source and all the headers that the compiler read for it."""
-    listing = run(["ninja", "-C", BUILD, "-t", "deps"]).output
-    blocks = (block.splitlines() for block in listing.split("\n\n") if block.strip())
-    return {head.partition(":")[0]: [line.strip() for line in files] for head, *files in blocks}
-
-
-def check_cpp(tally: Tally) -> None:
-    """The build must be up to date."""
-    start = time.monotonic()
+def cpp_jobs(tally: Tally) -> list[Job]:
+    """The build must be up to date. All files count as one check, which the last job to end reports."""
     entries = json.loads(Path(built("compile_commands.json")).read_text())
     commands = {os.path.realpath(entry["file"]): entry["command"] for entry in entries}
-    files_read = _files_read()
-    linter = run(["clang-tidy", "--version"]).output + Path(ROOT, ".clang-tidy").read_text()
-    CLEAN.mkdir(parents=True, exist_ok=True)
-
-    def complaints_about(source: str) -> str:
-        words = commands[source].split()
-        inputs = files_read.get(words[words.index("-o") + 1], [])
-        key = hashlib.sha256((linter + commands[source].replace(ROOT, "")).encode())
-        key.update(b"".join(map(_digest, inputs)))
-        stamp = CLEAN / key.hexdigest()
-        if stamp.exists():
-            return ""
-        outcome = run([*WHEN_IDLE, "clang-tidy", "--quiet", "-p", BUILD, source])
-        if outcome.passed and inputs:  # A file that is not built has none.
-            stamp.touch()
-        return "" if outcome.passed else f"{source}:\n{outcome.output}"
-
     ours = [path for source in sources.cpp() if (path := os.path.realpath(source)) in commands]
-    with ThreadPoolExecutor(CORES) as pool:
-        complaints = "".join(pool.map(complaints_about, ours))
-    tally.record("clang-tidy", bool(ours) and not complaints, time.monotonic() - start, complaints)
+    record_part = tally.in_parts("clang-tidy", len(ours))
+
+    def job(source: str) -> Job:
+        name = os.path.relpath(source, ROOT)
+        return Job(lambda: record_part(name, _tidy(source, commands[source])), 1, expected_s(name))
+
+    return list(map(job, ours))

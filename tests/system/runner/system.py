@@ -1,16 +1,18 @@
-"""Runs each system test in a process and on cores of its own, as many at once as the cores allow."""
+"""The system tests, each as a job that runs in a process of its own."""
 
+import functools
 import os
 import signal
 import sys
 import unittest
-from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from pathlib import Path
 
 from lab.driver import RUN
 from lab.waiting import log_tail
 from runner import known_bugs
 from runner.commands import CORES, as_root, run
+from runner.durations import expected_s
+from runner.jobs import Job
 from runner.reasons import reason_in, stated
 from support import SystemTest, folder_of
 
@@ -73,18 +75,18 @@ def _stolen_s(cores):
     return ticks / os.sysconf("SC_CLK_TCK") / len(cores)
 
 
-def _run_apart(tally, test, cores):
+def _run_apart(tally, test):
+    cores = os.sched_getaffinity(0)
     folder = Path(folder_of(test.id()))
     run(as_root(["rm", "-rf", str(folder)]))
     folder.mkdir(parents=True)
-    pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))]
     limit = ["timeout", "--verbose", "--foreground", "--kill-after=30", str(test.timeout_s)]
     stolen_before_s = _stolen_s(cores)
-    options = [*([STORED] if SystemTest.storage is None else []), "--one", test.id()]
-    outcome = run(as_root([*pinned, *limit, sys.executable, "-I", "-S", RUNNER, *options]))
+    options = ["--one", test.id(), *([STORED] if SystemTest.storage is None else [])]
+    outcome = run(as_root([*limit, sys.executable, "-I", "-S", RUNNER, *options]))
     host = f"The host stole {_stolen_s(cores) - stolen_before_s:.1f} s from each of its {len(cores)} cores."
     for state in folder.glob("*/lab.json"):
-        run([*pinned, RUN, "lab", "down", str(state.parent)])
+        run([RUN, "lab", "down", str(state.parent)])
     evidence = ""
     if not outcome.passed:
         reason = "It ran out of time" if outcome.seconds > test.timeout_s else reason_in(outcome.output)
@@ -93,34 +95,18 @@ def _run_apart(tally, test, cores):
         Path(folder, "failure.txt").write_text(report)
         evidence = report + _evidence(folder)
     bugs = known_bugs.met_in(outcome.output)
-    tally.record(test.id(), outcome.passed, outcome.seconds, evidence, bugs)
+    tally.record(test.id(), outcome.passed, outcome.seconds, evidence, bugs, module=test.id().partition(".")[0])
 
 
-def run_matching(tally, names):
+def jobs(tally, names):
+    """Those with one of `names` in theirs, or all."""
     loader = unittest.TestLoader()
     tests = list(_flatten(loader.discover(os.path.dirname(RUNNER))))
     if loader.errors:
         tally.record("loading the system tests", False, 0, "".join(loader.errors))
-        return
+        return []
     for name in names:
         if not any(name in test.id() for test in tests):
             tally.record(name, False, 0, "No system test has this in its name.")
     chosen = [test for test in tests if not names or any(name in test.id() for name in names)]
-
-    tally.begin(f"Running {len(chosen)} system tests")
-    os.sync()  # or the labs' syncs would wait behind what the build has written
-    waiting = sorted(chosen, key=lambda test: -test.cores * test.usual_s)
-    free = sorted(os.sched_getaffinity(0))
-    running = {}  # future -> the cores of its test
-    with ThreadPoolExecutor(CORES) as pool:
-        while waiting:
-            if fitting := [test for test in waiting if min(test.cores, CORES) <= len(free)]:
-                waiting.remove(test := fitting[0])
-                cores, free = free[: test.cores], free[test.cores :]
-                running[pool.submit(_run_apart, tally, test, cores)] = cores
-                continue
-            for future in wait(running, return_when=FIRST_COMPLETED).done:
-                future.result()
-                free = sorted(free + running.pop(future))
-        for future in running:
-            future.result()
+    return [Job(functools.partial(_run_apart, tally, test), test.cores, expected_s(test.id(), test.usual_s)) for test in chosen]
