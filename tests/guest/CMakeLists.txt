@@ -5,7 +5,7 @@ set(programs coherence_checks small_differences lock_checks process_checks sqlit
     file_checks file_server library_checks page_writer racing_server register_checks sharing_server
     drawing_server scattering_server
     sample_dialler sample_server posix_checks storing_server static_program patching_server waiting_checks
-    network_checks inotify_checks)
+    network_checks inotify_checks mapping_server)
 foreach(program ${programs})
   add_executable(${program} ${program}.cc)
   target_link_libraries(${program} PRIVATE base)
@@ -15,6 +15,7 @@ foreach(program ${programs})
 endforeach()
 find_package(SQLite3 REQUIRED)
 target_link_libraries(sqlite_checks PRIVATE SQLite::SQLite3)
+target_link_libraries(mapping_server PRIVATE PkgConfig::SYSTEMD)
 target_link_libraries(storing_server PRIVATE PkgConfig::SYSTEMD)
 target_link_options(static_program PRIVATE -static)
 set_target_properties(library_checks PROPERTIES ENABLE_EXPORTS ON)
@@ -38,6 +39,8 @@ abreast_test(guest_test SHARDS 6
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
           patching_test.cc real_clients_test.cc succession_test.cc volumes_test.cc
   USES digest guest_driver)
+
+abreast_test(mappings_test SHARDS 2 SOURCES mappings_test.cc USES guest_driver)
 
 abreast_test(chance_test SOURCES chance_test.cc USES guest_driver)
 

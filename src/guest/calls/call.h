@@ -8,7 +8,7 @@ namespace abreast::guest {
 
 // Calls `function` with as many of the registers as it takes.
 template <typename... Parameters>
-long call(long (*function)(Parameters...), const long* arguments) {
+[[nodiscard]] long call(long (*function)(Parameters...), const long* arguments) {
   return [&]<size_t... kIndex>(std::index_sequence<kIndex...>) {
     return function((Parameters)arguments[kIndex]...);
   }

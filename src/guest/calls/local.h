@@ -14,20 +14,21 @@ namespace abreast::guest::local {
 
 inline constexpr long kNotHere = LONG_MIN;
 
-long receive(int fd, void* buffer, size_t count, int flags);
-long receive_pieces(int fd, const iovec* vectors, size_t count, int flags);
-long send(int fd, const void* buffer, size_t count, int flags);
-long send_pieces(int fd, const iovec* vectors, size_t count, int flags);
-long send_message(int fd, const msghdr* message, int flags);
-long draw(uint8_t* buffer, size_t count, unsigned flags);
-long read_clock(clockid_t clock, timespec* reading);
-long read_time_of_day(timeval* reading, struct timezone* zone);
-long read_seconds(time_t* reading);
-long futex(const volatile uint32_t* word, int operation, uint32_t value, const timespec* timeout);
+[[nodiscard]] long receive(int fd, void* buffer, size_t count, int flags);
+[[nodiscard]] long receive_pieces(int fd, const iovec* vectors, size_t count, int flags);
+[[nodiscard]] long send(int fd, const void* buffer, size_t count, int flags);
+[[nodiscard]] long send_pieces(int fd, const iovec* vectors, size_t count, int flags);
+[[nodiscard]] long send_message(int fd, const msghdr* message, int flags);
+[[nodiscard]] long draw(uint8_t* buffer, size_t count, unsigned flags);
+[[nodiscard]] long read_clock(clockid_t clock, timespec* reading);
+[[nodiscard]] long read_time_of_day(timeval* reading, struct timezone* zone);
+[[nodiscard]] long read_seconds(time_t* reading);
+[[nodiscard]] long futex(const volatile uint32_t* word, int operation, uint32_t value,
+                         const timespec* timeout);
 
 // Makes one of those calls, if this core may. The caller has marked itself as in the runtime.
 template <typename Call>
-long attempt(Call call) {
+[[nodiscard]] long attempt(Call call) {
   long result = kNotHere;
   if (machine().core == 0 || machine().was_interrupted ||
       interrupted_thread().signals.need_attention) {
@@ -49,7 +50,7 @@ long attempt(Call call) {
 
 // For a function that the server calls.
 template <typename Call, typename OnCoreZero>
-long serve_or(Call call, OnCoreZero on_core_zero) {
+[[nodiscard]] long serve_or(Call call, OnCoreZero on_core_zero) {
   if (machine().core != 0) {
     set_in_runtime(true);  // until now the thread could still be moved
     const long result = attempt(call);

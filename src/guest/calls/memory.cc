@@ -81,15 +81,38 @@ void take_zeros_at(uintptr_t address, size_t bytes) {
   work_in_steps(address, bytes, true, window::zero);
 }
 
-// What was stored through a shared mapping is copied to its file as the mapping goes.
-void unmap_stores_in_steps(uintptr_t address, size_t bytes) {
-  work_in_steps(address, bytes, true, [&](uintptr_t at, size_t step) -> size_t {
-    const Mapping* mapping = mapping_at(at);
-    if (mapping == nullptr || !mapping->holds_bytes()) return 0;
-    const uintptr_t begin = std::max(mapping->begin, address);
-    unmap_files(begin, std::min(at + step, mapping->end) - begin);
-    return step;
-  });
+// What was stored through a shared mapping is copied to its file as the mapping goes. A call that
+// fails must leave each mapping its file, so there are no steps if the end could fail.
+[[nodiscard]] long unmap_files_in_steps(uintptr_t address, size_t bytes) {
+  if (bytes > kBytesAtOnce && maps_files(address, bytes) && window::is_taken(address, bytes) &&
+      gauge(Limit::kProtectedRanges).has_room(2)) {
+    work_in_steps(address, bytes, true, [&](uintptr_t at, size_t step) -> size_t {
+      const Mapping* mapping = mapping_at(at);
+      if (mapping == nullptr || !mapping->holds_bytes()) return 0;
+      const uintptr_t begin = std::max(mapping->begin, address);
+      return unmap_files(begin, std::min(at + step, mapping->end) - begin) == 0 ? step : 0;
+    });
+  }
+  return unmap_files(address, bytes);
+}
+
+// For a stretch that maps no file, and is readable and writable.
+void give_back(uintptr_t address, size_t bytes) {
+  forget({address, address + bytes});
+  mapped_bytes -= window::give_back(address, bytes);
+  after_release(bytes);
+}
+
+// For what a call has mapped before it failed. That needs no more protected ranges than there were.
+long undo_mapping(uintptr_t address, size_t bytes, long failure) {
+  const long second = sys_munmap(address, bytes);
+  return second != 0 ? second : failure;
+}
+
+// Fills memory that maps no file, and gives it the range's protection.
+[[nodiscard]] long map_and_protect(const MappedRange& range) {
+  if (long failure = map_file(range, false)) return failure;
+  return protect_memory(range.begin, range.end - range.begin, range.protection);
 }
 
 long map_anywhere(const char* call, uintptr_t hint, size_t bytes) {
@@ -138,8 +161,9 @@ uintptr_t place_with_room_to_grow(size_t bytes) {
   return first + bytes;
 }
 
-// Fills only the new part if the addresses behind it are free, and else a whole one elsewhere.
-long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
+// Fills only the new part if the addresses behind it are free, and else a whole one elsewhere. As
+// on Linux, a failure leaves the old mapping.
+[[nodiscard]] long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
   auto range = find_repeatable_mapping(address, bytes);
   if (!range) {
     return refuse(
@@ -147,6 +171,7 @@ long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int fl
         "shared memory of no file can't grow, nor a private and writable mapping of a file",
         ENOMEM);
   }
+  const MappedRange old = *range;
   const bool has_room = window::is_free(address + bytes, new_bytes - bytes);
   if (!has_room && flags != MREMAP_MAYMOVE) return -ENOMEM;
   // A mapping of one of the machine's files has not followed other programs' writes.
@@ -167,32 +192,45 @@ long grow_file_mapping(uintptr_t address, size_t bytes, size_t new_bytes, int fl
   range->begin = begin;
   range->end = begin + added;
   *backed += Stretch(range->begin, range->end);
-  if (long failure = map_file(*range, false)) return sys_munmap(begin, added), failure;
-  if (!stays && !is_replaced) sys_munmap(address, bytes);
-  protect_memory(begin, added, range->protection);
-  if (!stays) return begin;
-  join_mappings_at(begin);
-  return address;
+  // The old one leaves its file first, or the two would be aliases.
+  const bool moves = !stays && !is_replaced;
+  long failure = map_file(*range, false);
+  if (failure == 0 && moves) failure = unmap_files_in_steps(address, bytes);
+  if (failure == 0) failure = protect_memory(begin, added, range->protection);
+  if (failure == 0) {
+    if (moves) give_back(address, bytes);
+    if (stays) join_mappings_at(begin);
+    return stays ? address : begin;
+  }
+  if (is_replaced) {
+    failure = undo_mapping(address + bytes, added - bytes, failure);
+    if (long second = unmap_files(address, bytes)) return second;
+  } else {
+    failure = undo_mapping(begin, added, failure);
+  }
+  // Memory that has lost its file must not go on taking stores.
+  if (!maps_files(address, bytes) && map_and_protect(old) != 0)
+    return undo_mapping(address, bytes, failure);
+  return failure;
 }
 
 // The address of what the last build left, if that has or can grow to have just those bytes; or 0.
-// It must be at `address`, unless that is 0.
-uintptr_t claim_in_place(StoredFile& file, int64_t offset, size_t bytes, uintptr_t address) {
+// It must be at `address`, unless that is 0. Or else the failure.
+[[nodiscard]] long claim_in_place(StoredFile& file, int64_t offset, size_t bytes,
+                                  uintptr_t address) {
   const Mapping* left = find_unclaimed_mapping(file.node(), offset, kPageBytes);
   if (left == nullptr || left->offset != offset || left->end - left->begin > bytes) return 0;
   if (address != 0 && left->begin != address) return 0;
   const Stretch stretch(left->begin, left->end);
   const size_t added = bytes - length(stretch);
-  if (added > 0 && (!window::is_free(stretch.upper(), added) || !within_own_limits(added, 0) ||
-                    find_unclaimed_mapping(file.node(), left->end_offset(), added) != nullptr))
+  if (added > 0 && (!window::is_free(stretch.upper(), added) || !within_own_limits(added, 0)))
     return 0;
   claim_mapping(file.node(), offset, kPageBytes);
   *backed += stretch;
   if (added == 0) return stretch.lower();
   keep_until_call_ends(file);
   if (grow_file_mapping(stretch.lower(), length(stretch), bytes, 0) > 0) return stretch.lower();
-  sys_munmap(stretch.lower(), length(stretch));
-  return 0;
+  return sys_munmap(stretch.lower(), length(stretch));
 }
 
 }  // namespace
@@ -221,8 +259,7 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   // it would then count as a file's.
   const bool can_hold = file != nullptr && shared && protection == kReadWrite &&
                         !has_claimed_mapping(file->node(), offset, bytes);
-  if (const uintptr_t kept =
-          can_hold ? claim_in_place(*file, offset, bytes, fixed ? address : 0) : 0)
+  if (const long kept = can_hold ? claim_in_place(*file, offset, bytes, fixed ? address : 0) : 0)
     return kept;
   // A state with pointers needs its old addresses, so whatever is left there must first make way.
   const bool takes_over = can_hold && (address == 0 || !maps_files(address, bytes));
@@ -230,7 +267,7 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
                                    ? claim_mapping(file->node(), offset, bytes)
                                    : nullptr) {
     keep_until_call_ends(*file);
-    sys_munmap(left->begin, left->end - left->begin);
+    if (long failure = sys_munmap(left->begin, left->end - left->begin)) return failure;
   }
   bool is_data = !shared && (protection & PROT_WRITE) != 0;
   bool replaces = fixed && window::contains(address, bytes) && window::is_taken(address, bytes);
@@ -274,12 +311,9 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
                         .watched = !shared && (flags & MAP_DENYWRITE) == 0},
                        may_pause);
   }
-  if (failure == 0 && takes_over) drop_unclaimed_mappings(file->node(), offset, offset + bytes);
   if (failure == 0) failure = sys_mprotect(mapped, bytes, protection);
   if (fixed) after_release(bytes);
-  if (failure == 0) return mapped;
-  sys_munmap(mapped, bytes);
-  return failure;
+  return failure == 0 ? mapped : undo_mapping(mapped, bytes, failure);
 }
 
 long sys_munmap(uintptr_t address, size_t bytes) {
@@ -287,12 +321,8 @@ long sys_munmap(uintptr_t address, size_t bytes) {
   if (address % kPageBytes != 0 || bytes == 0) return -EINVAL;
   std::tie(address, bytes) = window::servers_part_of(address, bytes);
   if (bytes == 0) return 0;
-  if (bytes > kBytesAtOnce && maps_files(address, bytes) && window::is_taken(address, bytes))
-    unmap_stores_in_steps(address, bytes);
-  if (long failure = unmap_files(address, bytes)) return failure;
-  forget({address, address + bytes});
-  mapped_bytes -= window::give_back(address, bytes);
-  after_release(bytes);
+  if (long failure = unmap_files_in_steps(address, bytes)) return failure;
+  give_back(address, bytes);
   return 0;
 }
 
@@ -304,7 +334,8 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
   }
   if (address % kPageBytes != 0 || bytes == 0 || new_bytes == 0) return -EINVAL;
   if (!window::is_taken(address, bytes)) return -EFAULT;
-  if (new_bytes < bytes) sys_munmap(address + new_bytes, bytes - new_bytes);
+  if (long failure = new_bytes < bytes ? sys_munmap(address + new_bytes, bytes - new_bytes) : 0)
+    return failure;
   if (new_bytes <= bytes) return address;
   bool is_data = !contains(*uncommitted, address) && !contains(*backed, address);
   if (!within_own_limits(new_bytes - bytes, is_data ? new_bytes - bytes : 0)) return -ENOMEM;
@@ -319,21 +350,23 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
   long moved = address;
   if (window::is_free(address + bytes, growth)) {
     take_zeros_at(address + bytes, growth);
+    if (long failure = set_protection(address, new_bytes, protection))
+      return undo_mapping(address + bytes, growth, failure);
   } else {
     moved = flags == MREMAP_MAYMOVE ? map_anywhere("mremap", 0, new_bytes) : -ENOMEM;
     if (moved < 0) return moved;
-    if (long failure = set_protection(address, bytes, kReadWrite)) {
-      sys_munmap(moved, new_bytes);
-      return failure;
-    }
+    // Both protections are changed before anything is copied, so that a failure loses nothing.
+    long failure = set_protection(moved, new_bytes, protection);
+    if (failure == 0) failure = set_protection(address, bytes, kReadWrite);
+    if (failure != 0) return undo_mapping(moved, new_bytes, failure);
     work_in_steps(address, bytes, true, [&](uintptr_t at, size_t step) {
+      const LiftedProtection lifted(at - address + moved, step);
       return window::copy(at, at - address + moved, step);
     });
-    sys_munmap(address, bytes);
+    give_back(address, bytes);
   }
   if (!committed) *uncommitted += Stretch(moved, moved + new_bytes);
   if (is_sparse) *sparse += Stretch(moved, moved + new_bytes);
-  set_protection(moved, new_bytes, protection);
   return moved;
 }
 
@@ -380,8 +413,9 @@ long sys_madvise(uintptr_t address, size_t bytes, int advice) {
     });
   }
   cores::stop_others();
-  if (advice == MADV_DONTNEED) revert_private_files(address, bytes);
+  const long failure = advice == MADV_DONTNEED ? revert_private_files(address, bytes) : 0;
   after_release(bytes);
+  if (failure != 0) return failure;
   return window::is_taken(address, bytes) ? 0 : -ENOMEM;
 }
 

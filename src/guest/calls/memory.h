@@ -9,10 +9,11 @@ namespace abreast::guest {
 // Call it before the server maps anything, so that the break lies in no gap between its mappings.
 void reserve_break();
 
-long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, int64_t offset);
-long sys_munmap(uintptr_t address, size_t bytes);
-long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags);
-long sys_mprotect(uintptr_t address, size_t bytes, int protection);
+[[nodiscard]] long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
+                            int64_t offset);
+[[nodiscard]] long sys_munmap(uintptr_t address, size_t bytes);
+[[nodiscard]] long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags);
+[[nodiscard]] long sys_mprotect(uintptr_t address, size_t bytes, int protection);
 long sys_madvise(uintptr_t address, size_t bytes, int advice);
 long sys_brk(uintptr_t address);
 

@@ -22,7 +22,7 @@ long sys_prlimit64(pid_t process, unsigned resource, const rlimit* limit, rlimit
 long sys_getrusage(int who, rusage* usage);
 long sys_times(tms* usage);
 // For setuid, setresgid and the like: succeeds if none of `ids` is a change from `current`.
-long keep_identity(long current, std::span<const long> ids);
+[[nodiscard]] long keep_identity(long current, std::span<const long> ids);
 long sys_prctl(int operation, unsigned long argument);
 // The server leads its own group and session, if it asks to; until then its parent does.
 long sys_getsid(pid_t process);

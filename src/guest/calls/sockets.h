@@ -5,6 +5,6 @@ namespace abreast::guest {
 
 long sys_socket(int family, int type, int protocol);
 // As sys_ioctl(), but a socket also answers questions about interfaces.
-long serve_ioctl(int fd, unsigned request, int* argument);
+[[nodiscard]] long serve_ioctl(int fd, unsigned request, int* argument);
 
 }  // namespace abreast::guest

@@ -44,7 +44,7 @@ struct ProtectedRanges {
 void note_protection(uintptr_t address, size_t bytes, int protection);
 
 // Fails with -ENOMEM if there would be too many ranges.
-long set_protection(uintptr_t address, size_t bytes, int protection);
+[[nodiscard]] long set_protection(uintptr_t address, size_t bytes, int protection);
 // For what the server has just unmapped. It does nothing if the list has no room.
 void protect_unmapped(uintptr_t address, size_t bytes);
 // Call before any of the stretch is used again.

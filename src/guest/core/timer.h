@@ -17,7 +17,7 @@ class Timer : public boost::intrusive::set_base_hook<
   void cancel() { unlink(); }
 
   // As timer_settime() and timer_gettime() do.
-  long set(clockid_t clock, bool absolute, itimerspec setting, itimerspec* previous);
+  [[nodiscard]] long set(clockid_t clock, bool absolute, itimerspec setting, itimerspec* previous);
   itimerspec setting() const;
 
   bool operator<(const Timer& other) const { return due_ns_ < other.due_ns_; }

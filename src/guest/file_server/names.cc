@@ -5,6 +5,7 @@
 #include <climits>
 #include <cstdio>
 
+#include "base/check.h"
 #include "guest/core/clock.h"
 #include "guest/core/identity.h"
 #include "guest/file_server/known_nodes.h"
@@ -156,7 +157,7 @@ long Names::make(Node& folder, std::string_view name, const FileCall& call, std:
   if (long failure = tree::make(folder, name, mode, users_(call.user), groups_(call.group), made))
     return failure;
   const long written = S_ISLNK(mode) ? made->write(bytes_of_text(target), 0) : 0;
-  if (written < 0) tree::remove(folder, name, false);
+  if (written < 0) ABREAST_CHECK(tree::remove(folder, name, false) == 0);  // it was just made
   return std::min(written, 0L);
 }
 

@@ -13,27 +13,27 @@ namespace abreast::guest::file_server {
 class Names {
  public:
   // Takes the mount's kHello.
-  long greet(const wire::FileCall& hello, std::string_view paths);
+  [[nodiscard]] long greet(const wire::FileCall& hello, std::string_view paths);
 
   // These two give null if there is no such node any more.
   Node* find(const wire::FileCall& call) const { return find(call.volume, call.node); }
   Node* find_other(const wire::FileCall& call) const { return find(call.volume, call.other); }
   wire::FileStatus status_of(Node& node) const;
-  long set_status(Node& node, uint32_t flags, const wire::FileStatus& wanted) const;
+  [[nodiscard]] long set_status(Node& node, uint32_t flags, const wire::FileStatus& wanted) const;
 
-  static long look_up(Node& folder, std::string_view name, Node*& found);
+  [[nodiscard]] static long look_up(Node& folder, std::string_view name, Node*& found);
   // Writes as many entries after `last` as fit, and gives their size.
-  static long list(Node& folder, std::string_view last, MutableBytes room);
+  [[nodiscard]] static long list(Node& folder, std::string_view last, MutableBytes room);
   // Whether the caller of a kCreate may open that file instead, whatever other groups and
   // privileges it has or lacks.
   bool surely_may_open(Node& folder, Node& file, const wire::FileCall& call) const;
   // `target` is a symbolic link's.
-  long make(Node& folder, std::string_view name, const wire::FileCall& call,
-            std::string_view target, Node*& made) const;
-  static long link(Node& folder, std::string_view name, Node& node);
-  static long remove(Node& folder, std::string_view name, bool is_folder);
-  static long rename(Node& from, std::string_view from_name, Node& to, std::string_view to_name,
-                     uint32_t flags);
+  [[nodiscard]] long make(Node& folder, std::string_view name, const wire::FileCall& call,
+                          std::string_view target, Node*& made) const;
+  [[nodiscard]] static long link(Node& folder, std::string_view name, Node& node);
+  [[nodiscard]] static long remove(Node& folder, std::string_view name, bool is_folder);
+  [[nodiscard]] static long rename(Node& from, std::string_view from_name, Node& to,
+                                   std::string_view to_name, uint32_t flags);
 
  private:
   // The server keeps the numbers that its user had on the machine where the service started. Those

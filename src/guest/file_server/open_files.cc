@@ -45,7 +45,7 @@ void OpenFiles::release(uint64_t handle) {
     if (goes) node.record_locks.unlock_all(&owner->second);
     owner = goes ? owners_.erase(owner) : std::next(owner);
   }
-  lock_whole(handle, {.last = INT64_MAX, .type = F_UNLCK});
+  (void)lock_whole(handle, {.last = INT64_MAX, .type = F_UNLCK});  // nothing conflicts with that
   inotify::tell(node, handle_of(handle).may_write ? IN_CLOSE_WRITE : IN_CLOSE_NOWRITE);
   handles_.erase(handle);
 }
@@ -83,7 +83,7 @@ long OpenFiles::lock_whole(uint64_t handle, const wire::FileLock& lock) {
   // As on Linux, a conversion that can't be made at once gives up the old lock.
   const bool conflicts = locks.find_conflict(wanted).has_value();
   if (conflicts) wanted.type = F_UNLCK;
-  if (holder.has_whole_lock || wanted.type != F_UNLCK) locks.set(wanted, false);
+  if (holder.has_whole_lock || wanted.type != F_UNLCK) locks.grant(wanted);
   whole_lock_count_ -= std::exchange(holder.has_whole_lock, wanted.type != F_UNLCK);
   whole_lock_count_ += holder.has_whole_lock;
   return conflicts ? -EAGAIN : 0;

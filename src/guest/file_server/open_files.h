@@ -27,8 +27,8 @@ class OpenFiles {
   // The lowest lock in the way, or one of the type F_UNLCK.
   wire::FileLock test_lock(uint64_t handle, uint64_t owner, const wire::FileLock& lock);
   // These two give -EAGAIN if another's lock is in the way.
-  long lock_records(uint64_t handle, uint64_t owner, const wire::FileLock& lock);
-  long lock_whole(uint64_t handle, const wire::FileLock& lock);
+  [[nodiscard]] long lock_records(uint64_t handle, uint64_t owner, const wire::FileLock& lock);
+  [[nodiscard]] long lock_whole(uint64_t handle, const wire::FileLock& lock);
 
   // As far as it knows: an owner may have unlocked all that it had.
   bool may_have_locks() const { return !owners_.empty() || whole_lock_count_ > 0; }

@@ -2,6 +2,7 @@
 
 #include <climits>
 
+#include "base/check.h"
 #include "guest/core/gauges.h"
 #include "guest/core/machine.h"
 #include "guest/filesystem/inotify.h"
@@ -95,7 +96,7 @@ bool Session::receive(size_t bytes) {
 void Session::send(Bytes bytes) {
   const iovec vector{const_cast<uint8_t*>(bytes.data()), bytes.size()};
   Buffers buffers(&vector, 1);
-  if (output_.empty()) connection_.write(buffers);
+  if (output_.empty()) (void)connection_.write(buffers);  // what it doesn't take is kept
   output_.append(bytes.last(buffers.remaining()));
 }
 
@@ -249,7 +250,7 @@ void Session::create(const FileCall& call, Node& folder, std::string_view name) 
   Node* made = nullptr;
   long result = names_.make(folder, name, call, {}, made);
   if (result == -EEXIST && (call.flags & O_EXCL) == 0) {
-    Names::look_up(folder, name, made);
+    if (long failure = Names::look_up(folder, name, made)) return reply(call.number, failure);
     if (made->turn == nullptr && names_.surely_may_open(folder, *made, call))
       return open(call, *made);
     result = -ESTALE;
@@ -265,7 +266,7 @@ void Session::read(const FileCall& call, Node& file, int64_t offset, int64_t len
                                 .number = call.number}));
   while (offset < end) {
     const MutableBytes piece = room_for_reply().first(std::min<size_t>(kPieceBytes, end - offset));
-    file.read(piece, offset);
+    ABREAST_CHECK(file.read(piece, offset) == std::ssize(piece));  // a volume is in the image
     send(piece);
     offset += std::ssize(piece);
   }

@@ -58,9 +58,9 @@ class Session : public heap::Allocated {
   void open(const wire::FileCall& call, Node& file);
   void create(const wire::FileCall& call, Node& folder, std::string_view name);
   void read(const wire::FileCall& call, Node& file, int64_t offset, int64_t length);
-  long write(const wire::FileCall& call, Node& file);
+  [[nodiscard]] long write(const wire::FileCall& call, Node& file);
   void lock(const wire::FileCall& call, const wire::FileLock& wanted);
-  long try_lock(const wire::FileCall& call, const wire::FileLock& wanted);
+  [[nodiscard]] long try_lock(const wire::FileCall& call, const wire::FileLock& wanted);
   void stop_waiting(WaitingLock& waiting, long result);
 
   tcp::Connection& connection_;

@@ -19,13 +19,13 @@ class DatagramSocket : public Socket {
   ~DatagramSocket() override { discard_unread(); }
 
   // As sendmsg() and recvmsg(). These two may wait.
-  long send_message(const msghdr& message, int flags);
-  long receive_message(msghdr& message, int flags);
+  [[nodiscard]] long send_message(const msghdr& message, int flags);
+  [[nodiscard]] long receive_message(msghdr& message, int flags);
 
   int type() const override { return SOCK_DGRAM; }
-  long listen() final { return -EOPNOTSUPP; }
-  long read(Buffers& buffers, int flags) final;
-  long write(Buffers& buffers) final { return send(buffers, {}, {}); }
+  [[nodiscard]] long listen() final { return -EOPNOTSUPP; }
+  [[nodiscard]] long read(Buffers& buffers, int flags) final;
+  [[nodiscard]] long write(Buffers& buffers) final { return send(buffers, {}, {}); }
   uint32_t readiness() override;
   size_t unread_bytes() const final { return unread_.empty() ? 0 : first().bytes; }
 
@@ -33,7 +33,7 @@ class DatagramSocket : public Socket {
 
  protected:
   // All of `buffers` or nothing. `peer` has no length if the server named none. It never waits.
-  virtual long send(Buffers& buffers, const SocketAddress& peer, Bytes control) = 0;
+  [[nodiscard]] virtual long send(Buffers& buffers, const SocketAddress& peer, Bytes control) = 0;
   // Drops it if `most_unread_bytes` are waiting, or fewer while the pool is short.
   void deliver(const SocketAddress& source, Bytes payload, size_t most_unread_bytes);
 
@@ -52,7 +52,7 @@ class DatagramSocket : public Socket {
 
   uint32_t& inode_number() final { return inode_number_; }
   Header first() const;
-  long take_first(Buffers& buffers, int flags, Header& header);
+  [[nodiscard]] long take_first(Buffers& buffers, int flags, Header& header);
 
   ChunkQueue unread_;
   Pool::Loan loan_;

@@ -22,7 +22,9 @@ T* find_file_of(int fd) {
   return file != nullptr && file->kind == T::kKind ? static_cast<T*>(file) : nullptr;
 }
 // The error for a descriptor that is not of the kind wanted.
-inline long wrong_file(int fd, int error) { return find_file(fd) == nullptr ? -EBADF : -error; }
+[[nodiscard]] inline long wrong_file(int fd, int error) {
+  return find_file(fd) == nullptr ? -EBADF : -error;
+}
 // No descriptor from this one up was ever open.
 int descriptor_ceiling();
 
@@ -33,11 +35,11 @@ inline bool has_only_descriptor_flags(int flags) {
 
 // Gives `file` the lowest free descriptor from `lowest` up, applying O_NONBLOCK and O_CLOEXEC from
 // `flags`. If there is none, a file that has no other descriptor is released.
-long install(File* file, int flags, int lowest = 0);
+[[nodiscard]] long install(File* file, int flags, int lowest = 0);
 // Gives -EMFILE if that would fail. For a call that must then have no other effect.
-long check_free_descriptor();
+[[nodiscard]] long check_free_descriptor();
 // The same as install() for both, or for neither.
-long install_pair(File* first, File* second, int flags, int* fds);
+[[nodiscard]] long install_pair(File* first, File* second, int flags, int* fds);
 
 // Puts a new file in the place of that of `fd`, under all its descriptors and in all its epolls,
 // and lets go of the old one.

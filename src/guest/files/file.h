@@ -88,10 +88,10 @@ class File : public Leasable, public heap::Allocated {
   }
 
   // `flags` are those of recv().
-  virtual long read(Buffers&, int /*flags*/) { return -EINVAL; }
-  virtual long write(Buffers&) { return -EINVAL; }
+  [[nodiscard]] virtual long read(Buffers&, int /*flags*/) { return -EINVAL; }
+  [[nodiscard]] virtual long write(Buffers&) { return -EINVAL; }
   // For MSG_OOB, which never waits.
-  virtual long read_urgent(Buffers&, int /*flags*/) { return -EINVAL; }
+  [[nodiscard]] virtual long read_urgent(Buffers&, int /*flags*/) { return -EINVAL; }
   // How many bytes there are to read before an urgent one.
   virtual std::optional<size_t> urgent_mark() const { return std::nullopt; }
   // EPOLLIN and so on.
@@ -109,9 +109,9 @@ class File : public Leasable, public heap::Allocated {
   // Whether a write may wait so long again each time that it gets further.
   virtual bool renews_write_timeout() const { return false; }
   // The commands of fcntl() that concern the file and not the descriptor.
-  virtual long serve_fcntl(int command, long argument);
+  [[nodiscard]] virtual long serve_fcntl(int command, long argument);
   // flock(), with a valid operation.
-  virtual long lock_whole(int /*operation*/) { return 0; }
+  [[nodiscard]] virtual long lock_whole(int /*operation*/) { return 0; }
   // Called when any descriptor for the file is closed.
   virtual void on_close() {}
   // Called when the last descriptor for the file has been closed.

@@ -29,8 +29,8 @@ class PipeEnd {
   int take_error() { return std::exchange(error_, 0); }
 
   // For the owner's methods of the same names.
-  long read(Buffers& buffers, int flags);
-  long write(Buffers& buffers);
+  [[nodiscard]] long read(Buffers& buffers, int flags);
+  [[nodiscard]] long write(Buffers& buffers);
   uint32_t readiness();
   size_t unread_bytes() const { return unread_.size(); }
   size_t unread_by_peer() const { return peer_ != nullptr ? peer_->unread_bytes() : 0; }

@@ -30,7 +30,7 @@ struct SocketAddress {
 // Where the server wants the value of an option.
 struct OptionRoom {
   template <typename Value>
-  long give(const Value& value) const {
+  [[nodiscard]] long give(const Value& value) const {
     *length = std::min<size_t>(*length, sizeof value);
     std::memcpy(start, &value, *length);
     return 0;
@@ -50,24 +50,24 @@ class Socket : public File {
   virtual int type() const { return SOCK_STREAM; }
   // Whether the next build can be given it.
   virtual bool can_be_handed_over() const { return false; }
-  virtual long bind(const SocketAddress&) { return -EINVAL; }
-  virtual long listen() { return -EINVAL; }
+  [[nodiscard]] virtual long bind(const SocketAddress&) { return -EINVAL; }
+  [[nodiscard]] virtual long listen() { return -EINVAL; }
   virtual bool listening() const { return false; }
   // The connection that has waited longest, or null. The caller must install it.
   virtual Socket* accept() { return nullptr; }
   // If not, a listener still gives what it has queued, but nobody waits for more.
   virtual bool expects_connections() const { return true; }
   // This one may wait, and may put another socket in its own place under `fd`.
-  virtual long connect(int fd, const SocketAddress& peer) = 0;
+  [[nodiscard]] virtual long connect(int fd, const SocketAddress& peer) = 0;
   virtual bool connected() const { return false; }
-  virtual long shutdown(int /*how*/) { return -ENOTCONN; }
+  [[nodiscard]] virtual long shutdown(int /*how*/) { return -ENOTCONN; }
 
   virtual SocketAddress own_address() const = 0;
   virtual SocketAddress peer_address() const { return {}; }
 
   // For all but the options that every socket has.
-  virtual long set_option(int level, int name, Bytes value) = 0;
-  virtual long get_option(int level, int name, OptionRoom room);
+  [[nodiscard]] virtual long set_option(int level, int name, Bytes value) = 0;
+  [[nodiscard]] virtual long get_option(int level, int name, OptionRoom room);
 
   int64_t timeout_ns(bool writing) const final {
     return (writing ? send_timeout_ms : receive_timeout_ms) * kMillisecond;

@@ -10,7 +10,7 @@
 namespace abreast::guest {
 
 // As write() does.
-long write_to(File& file, Bytes bytes);
+[[nodiscard]] long write_to(File& file, Bytes bytes);
 
 long sys_read(int fd, void* buffer, size_t count);
 long sys_readv(int fd, const iovec* vectors, int count);

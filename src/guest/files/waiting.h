@@ -23,7 +23,7 @@ inline void await(Interests& interests, File& file, uint32_t events) {
 
 // Returns 0 once `file` may have `events`, or at the deadline. Any other result is for the server:
 // there is a signal to handle. As on Linux, the call goes on if another thread closes the file.
-long wait_for_file(File& file, uint32_t events, int64_t deadline_ns);
+[[nodiscard]] long wait_for_file(File& file, uint32_t events, int64_t deadline_ns);
 // For a call that goes on using `file` after it has waited for another.
 void keep_until_call_ends(File& file);
 
@@ -37,8 +37,8 @@ inline Immortal<List<KeptOpen, &KeptOpen::link>> kept_open;
 // Calls `attempt` for as long as it gives -EAGAIN and the file may block. A socket's timeout is for
 // a whole call, so the first wait sets `deadline_ns`, and later ones keep to it.
 template <typename Attempt>
-long retry_while_blocked(File& file, bool writing, int message_flags,
-                         std::optional<int64_t>& deadline_ns, Attempt attempt) {
+[[nodiscard]] long retry_while_blocked(File& file, bool writing, int message_flags,
+                                       std::optional<int64_t>& deadline_ns, Attempt attempt) {
   long result = attempt();
   if (result != -EAGAIN) return result;
   if (!file.blocking() || (message_flags & MSG_DONTWAIT) != 0) {
@@ -55,7 +55,8 @@ long retry_while_blocked(File& file, bool writing, int message_flags,
 }
 
 template <typename Attempt>
-long retry_while_blocked(File& file, bool writing, int message_flags, Attempt attempt) {
+[[nodiscard]] long retry_while_blocked(File& file, bool writing, int message_flags,
+                                       Attempt attempt) {
   std::optional<int64_t> deadline_ns;
   return retry_while_blocked(file, writing, message_flags, deadline_ns, attempt);
 }
@@ -64,7 +65,7 @@ long retry_while_blocked(File& file, bool writing, int message_flags, Attempt at
 // for what `await_all` adds to its argument. Other threads may close files meanwhile, so both must
 // look theirs up afresh.
 template <typename CountReady, typename AwaitAll>
-long poll_until(int64_t deadline_ns, CountReady count_ready, AwaitAll await_all) {
+[[nodiscard]] long poll_until(int64_t deadline_ns, CountReady count_ready, AwaitAll await_all) {
   flush_output();
   spend(Effort::kPoll);
   if (now_ns() >= deadline_ns) {

@@ -7,12 +7,12 @@
 namespace abreast::guest {
 
 // For something in the image. `wanted` is as for access(). Gives 0 or -EACCES.
-long check_mode(const struct stat& status, int wanted);
+[[nodiscard]] long check_mode(const struct stat& status, int wanted);
 bool acts_as_owner(const struct stat& status);
 // Whether the name at `place` may be made, or removed and replaced if it exists.
-long check_change_of_name(const char* call, const Place& place);
+[[nodiscard]] long check_change_of_name(const char* call, const Place& place);
 // The part of that which modes decide. Linux looks at it before it looks at the kinds of files.
-long refusal_by_mode(const Place& place);
+[[nodiscard]] long refusal_by_mode(const Place& place);
 
 // These tell the operator to make a volume of the machine's `folder`. The first gives -EROFS, and
 // the second, for a path that both the server and another program have made, -ESTALE.

@@ -10,8 +10,8 @@
 namespace abreast::guest {
 
 // These make something at a path where there is nothing yet.
-long create(Place& place, mode_t mode);
-long create_at(int folder_fd, const char* path, mode_t mode, Place& place);
+[[nodiscard]] long create(Place& place, mode_t mode);
+[[nodiscard]] long create_at(int folder_fd, const char* path, mode_t mode, Place& place);
 
 long sys_mkdirat(int folder_fd, const char* path, mode_t mode);
 long sys_symlinkat(const char* target, int folder_fd, const char* path);

@@ -17,7 +17,7 @@ class Contents {
   Contents() = default;
   Contents(const Contents&) = delete;
   Contents& operator=(const Contents&) = delete;
-  ~Contents() { resize(0); }
+  ~Contents() { clear(); }
 
   static size_t free_bytes();
   // What all spare copies have allocated.
@@ -34,9 +34,13 @@ class Contents {
   // Of the pages that [from, to) touches.
   size_t allocated_bytes(size_t from, size_t to) const;
   // Gives -ENOSPC if the limit has no room for the holes in [from, to).
-  long check_room(size_t from, size_t to) const;
+  [[nodiscard]] long check_room(size_t from, size_t to) const;
   // What is added is a hole. It fails only for lack of addresses, and then changes nothing.
-  long resize(size_t bytes);
+  [[nodiscard]] long resize(size_t bytes);
+  void clear() {
+    shrink(0);
+    size_ = 0;
+  }
 
   // These two stay within size(), and don't look at the limit.
   void allocate(size_t from, size_t to);

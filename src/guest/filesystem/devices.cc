@@ -79,7 +79,8 @@ const NamedDevice* find_device(std::string_view path) {
   return std::ranges::find(kDevices, path, &NamedDevice::path);
 }
 
-bool report_limits(Node& report) {
+long report_limits(Node& report) {
+  long failure = 0;
   // In the order of their numbers.
   static constexpr std::array<std::pair<const char*, const char*>, RLIM_NLIMITS> kRows = {
       {{"cpu time", "seconds"},
@@ -101,7 +102,8 @@ bool report_limits(Node& report) {
   auto add = [&](const char* format, auto... columns) {
     std::array<char, 128> line;
     size_t length = std::snprintf(line.data(), line.size(), format, columns...);
-    report.write({reinterpret_cast<uint8_t*>(line.data()), length}, report.size());
+    failure = std::min(
+        failure, report.write({reinterpret_cast<uint8_t*>(line.data()), length}, report.size()));
   };
   add("%-25s %-20s %-20s %-10s\n", "Limit", "Soft Limit", "Hard Limit", "Units");
   for (unsigned resource = 0; resource < kRows.size(); ++resource) {
@@ -113,7 +115,7 @@ bool report_limits(Node& report) {
     }
     add("%-10s\n", kRows[resource].second);
   }
-  return true;
+  return failure;
 }
 
 }  // namespace
@@ -131,10 +133,11 @@ bool is_device(std::string_view path) {
 File* open_device(std::string_view path) { return new Device(find_device(path)->type); }
 
 void open_standard_streams() {
-  for (auto type : {Device::kNull, Device::kLog, Device::kLog}) install(new Device(type), 0);
+  for (auto type : {Device::kNull, Device::kLog, Device::kLog})
+    or_die(install(new Device(type), 0), "open its standard streams");
 }
 
-bool make_up_report(std::string_view path, Node& report) {
+std::optional<long> make_up_report(std::string_view path, Node& report) {
   if (path == "/proc/self/limits") return report_limits(report);
   // What is really resident is not the same in twins. So all that could be counts, up to the limit.
   const Gauge& mapped = gauge(Limit::kMemory);
@@ -163,8 +166,9 @@ bool make_up_report(std::string_view path, Node& report) {
                  ? std::snprintf(text.data(), text.size(), "0-%zu\n", cores::count() - 1)
                  : std::snprintf(text.data(), text.size(), "0\n");
   }
-  return report.write({reinterpret_cast<uint8_t*>(text.data()), static_cast<size_t>(length)}, 0) >
-         0;
+  if (length == 0) return std::nullopt;
+  return std::min(
+      report.write({reinterpret_cast<uint8_t*>(text.data()), static_cast<size_t>(length)}, 0), 0L);
 }
 
 }  // namespace abreast::guest

@@ -19,7 +19,7 @@ File* open_device(std::string_view path);
 void open_standard_streams();
 
 // If `path` is one of the kernel's files whose truth would make twins differ or mislead the server,
-// writes what a guest is told instead.
-bool make_up_report(std::string_view path, Node& report);
+// writes what a guest is told instead, and gives 0 or the failure.
+[[nodiscard]] std::optional<long> make_up_report(std::string_view path, Node& report);
 
 }  // namespace abreast::guest

@@ -30,7 +30,8 @@ bool has_watched = false;
 Immortal<boost::intrusive::set<Mapping, boost::intrusive::key_of_value<EndOfMapping>>> by_address;
 
 void add(Mapping& mapping) {
-  mapping.file->hold().mappings().push_back(mapping);
+  if (!mapping.is_unclaimed) mapping.file->hold();
+  mapping.file->mappings().push_back(mapping);
   by_address->insert(mapping);
 }
 
@@ -45,8 +46,7 @@ void add_unclaimed(Node& file, int64_t offset, uintptr_t begin, uintptr_t end) {
                                         .may_write = true,
                                         .was_writable = true,
                                         .is_unclaimed = true};
-  file.mappings().push_back(mapping);
-  by_address->insert(mapping);
+  add(mapping);
 }
 
 Mapping* find_mapping(Node& file, int64_t offset, size_t bytes, bool is_unclaimed) {
@@ -66,7 +66,6 @@ void split_at(uintptr_t address) {
   auto found = by_address->upper_bound(address);
   if (found == by_address->end() || found->begin >= address) return;
   Mapping& upper = *found;
-  claim(upper);
   auto& lower = *new Mapping;
   static_cast<MappedRange&>(lower) = upper;
   lower.end = address;
@@ -88,9 +87,11 @@ auto mappings_in(uintptr_t address, size_t bytes) {
   return found;
 }
 
+// Nothing is stored through a mapping that is unclaimed, so it is nobody's alias.
 bool share_bytes(const MappedRange& first, const MappedRange& second) {
-  return first.shared && second.shared && first.begin != second.begin &&
-         first.offset < second.end_offset() && second.offset < first.end_offset();
+  return first.shared && second.shared && first.begin != second.begin && !first.is_unclaimed &&
+         !second.is_unclaimed && first.offset < second.end_offset() &&
+         second.offset < first.end_offset();
 }
 
 bool must_be_aliased(const MappedRange& mapping) {
@@ -100,7 +101,7 @@ bool must_be_aliased(const MappedRange& mapping) {
   }) != nullptr;
 }
 
-long update_aliasing(Mapping& mapping) {
+[[nodiscard]] long update_aliasing(Mapping& mapping) {
   bool aliased = must_be_aliased(mapping);
   if (aliased == mapping.aliased) return 0;
   if (mapping.holds_bytes()) mapping.file->take_back(mapping);
@@ -112,7 +113,7 @@ long update_aliasing(Mapping& mapping) {
 }
 
 // Of the mappings that share bytes with `changed`.
-long update_aliasing_around(const MappedRange& changed) {
+[[nodiscard]] long update_aliasing_around(const MappedRange& changed) {
   long result = 0;
   if (!changed.shared) return 0;
   changed.file->mappings().visit_while([&](Mapping& other) {
@@ -122,7 +123,20 @@ long update_aliasing_around(const MappedRange& changed) {
   return result;
 }
 
-long protect_mapping(Mapping& mapping, int protection) {
+// Each byte of a file has one place that takes stores. So whatever the last build has left of a
+// mapping's bytes goes once that can be written.
+void supersede_unclaimed(Mapping& mapping) {
+  if (!mapping.shared || (mapping.protection & PROT_WRITE) == 0) return;
+  Node& file = *mapping.file;
+  while (const Mapping* left = find_unclaimed_mapping(file, mapping.offset, mapping.bytes())) {
+    Mapping lost;
+    static_cast<MappedRange&>(lost) = left->within(mapping.offset, mapping.end_offset());
+    if (!mapping.holds_bytes()) file.take_back(lost);
+    drop_unclaimed_mappings(file, lost.offset, lost.end_offset());
+  }
+}
+
+[[nodiscard]] long protect_mapping(Mapping& mapping, int protection) {
   if (mapping.holds_bytes()) mapping.file->take_back(mapping);
   const MappedRange before = mapping;
   mapping.protection = protection;
@@ -144,9 +158,10 @@ long protect_mapping(Mapping& mapping, int protection) {
   }
   if (result == 0) {
     mapping.was_writable |= (protection & PROT_WRITE) != 0;
+    supersede_unclaimed(mapping);
   } else {
     static_cast<MappedRange&>(mapping) = before;
-    update_aliasing_around(mapping);
+    (void)update_aliasing_around(mapping);  // it does no harm if this fails: they stay aliases
   }
   return result;
 }
@@ -154,7 +169,7 @@ long protect_mapping(Mapping& mapping, int protection) {
 void protect_own_pages_again() {
   for (Mapping& mapping : *by_address) {
     if (mapping.watched && (mapping.protection & PROT_WRITE) != 0)
-      set_protection(mapping.begin, mapping.end - mapping.begin, mapping.protection_at_rest());
+      mapping.watch_from(mapping.begin);
   }
   ranges_of_own_pages = 0;
 }
@@ -166,9 +181,7 @@ long fill_in_steps(const MappedRange& range) {
     const Mapping* mapping = mapping_at(at);
     if (mapping == nullptr || mapping->file != file.get()) return 0;  // another thread's doing
     Mapping step;
-    static_cast<MappedRange&>(step) = *mapping;
-    step.offset = mapping->offset_of(at);
-    step.begin = at;
+    static_cast<MappedRange&>(step) = mapping->within(mapping->offset_of(at), INT64_MAX);
     auto bytes_in = [&](size_t most) {
       return static_cast<int64_t>(file->stored_bytes(step.offset, std::min(most, step.end - at)));
     };
@@ -377,7 +390,10 @@ long protect_memory(uintptr_t address, size_t bytes, int protection) {
   auto protect_up_to = [&](uintptr_t end) {
     return done < end ? set_protection(done, end - done, protection) : 0;
   };
-  for (Mapping& mapping : mappings_in(address, bytes)) {
+  // Not to the end of their range, which may be a mapping that one of them supersedes.
+  for (auto each = mappings_in(address, bytes).begin();
+       each != by_address->end() && each->begin < address + bytes; ++each) {
+    Mapping& mapping = *each;
     if ((protection & PROT_WRITE) != 0 && mapping.shared && !mapping.may_write) return -EACCES;
     if (long failure = protect_up_to(mapping.begin)) return failure;
     if (long failure = protect_mapping(mapping, protection)) return failure;
@@ -396,20 +412,21 @@ long unmap_files(uintptr_t address, size_t bytes) {
     mapping.link.unlink();
   }
   by_address->erase_and_dispose(mappings.begin(), mappings.end(), [](Mapping* mapping) {
-    if (mapping->aliased) update_aliasing_around(*mapping);  // it does no harm if this fails
+    if (mapping->aliased) (void)update_aliasing_around(*mapping);  // or they stay aliases
     mapping->file->release();
     delete mapping;
   });
   return 0;
 }
 
-void revert_private_files(uintptr_t address, size_t bytes) {
+long revert_private_files(uintptr_t address, size_t bytes) {
   for (Mapping& mapping : mappings_in(address, bytes)) {
     if (!mapping.may_have_own_pages()) continue;
     mapping.zero(mapping.file->size(), mapping.end_offset());
-    mapping.file->fill(mapping);
+    if (long failure = mapping.file->fill(mapping)) return failure;
     mapping.disown_from(mapping.offset);
   }
+  return 0;
 }
 
 }  // namespace abreast::guest

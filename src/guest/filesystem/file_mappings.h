@@ -29,7 +29,7 @@ bool watches_stores();
 
 // Fills fresh memory from the file. Follow it with protect_memory(). With `may_pause` it is a
 // LongCall, and otherwise a SoleCall.
-long map_file(const MappedRange& range, bool may_pause);
+[[nodiscard]] long map_file(const MappedRange& range, bool may_pause);
 
 // For a deploy. Adds the mapping's pages to those that stay in the image, if it holds its file's
 // bytes and the list has room.
@@ -56,13 +56,13 @@ bool has_claimed_mapping(Node& file, int64_t offset, size_t bytes);
 void drop_unclaimed_mappings(Node& file, int64_t from = 0, int64_t to = INT64_MAX);
 
 // Like set_protection(), for memory that may map files.
-long protect_memory(uintptr_t address, size_t bytes, int protection);
+[[nodiscard]] long protect_memory(uintptr_t address, size_t bytes, int protection);
 
 // Call before memory is unmapped or replaced. It leaves the stretch readable and writable, or fails
 // as set_protection() does.
-long unmap_files(uintptr_t address, size_t bytes);
+[[nodiscard]] long unmap_files(uintptr_t address, size_t bytes);
 
 // For MADV_DONTNEED: private mappings lose the server's changes.
-void revert_private_files(uintptr_t address, size_t bytes);
+[[nodiscard]] long revert_private_files(uintptr_t address, size_t bytes);
 
 }  // namespace abreast::guest

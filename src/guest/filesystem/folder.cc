@@ -87,7 +87,9 @@ class Listing {
     for (long fd = -1;;) {
       if (fd < 0) fd = kernel(SYS_open, folder.for_kernel(), O_RDONLY | O_DIRECTORY);
       if (fd < 0) return fd;
-      if (position != 0) kernel(SYS_lseek, fd, position, SEEK_SET);
+      if (const long moved = position != 0 ? kernel(SYS_lseek, fd, position, SEEK_SET) : 0;
+          moved < 0)
+        return kernel(SYS_close, fd), moved;
       int64_t left = kNamesInStep;
       const long result =
           disk::list(fd, folder.view(), [&](const Path& path, const dirent64& record) {

@@ -7,6 +7,6 @@ namespace abreast::guest {
 
 // Gives a descriptor. The list is made when its start is read, and kept in the image, since each
 // machine's disk has its own order and its own way to mark a position.
-long open_folder(Node& folder, int flags);
+[[nodiscard]] long open_folder(Node& folder, int flags);
 
 }  // namespace abreast::guest

@@ -6,7 +6,7 @@
 namespace abreast::guest {
 
 // Gives a descriptor.
-long open_log(const Place& place, int flags);
+[[nodiscard]] long open_log(const Place& place, int flags);
 // By this server, on any machine.
 bool was_opened_as_log(std::string_view path);
 

@@ -19,6 +19,15 @@ struct MappedRange {
   bool may_have_own_pages() const { return !shared && was_writable; }
   int64_t offset_of(uintptr_t address) const { return offset + (address - begin); }
   int64_t end_offset() const { return offset_of(end); }
+  size_t bytes() const { return end - begin; }
+  // As much of it as has the file's [from, to), which must be some.
+  MappedRange within(int64_t from, int64_t to) const {
+    MappedRange part = *this;
+    part.offset = std::max(from, offset);
+    part.begin = begin + (part.offset - offset);
+    part.end = begin + (std::min(to, end_offset()) - offset);
+    return part;
+  }
   // What the list of protections has for it.
   int protection_at_rest() const {
     const bool traps_stores = (aliased || watched) && (protection & PROT_WRITE) != 0;
@@ -79,7 +88,12 @@ struct Mapping : MappedRange, boost::intrusive::set_base_hook<>, heap::Allocated
     if (memory.empty() || !watched || !was_writable) return;
     const auto address = reinterpret_cast<uintptr_t>(memory.data());
     own_pages::remove(address, end);
-    set_protection(address, memory.size(), protection_at_rest());
+    watch_from(address);
+  }
+
+  // If there is no room for that, later stores there are known only by what they change.
+  void watch_from(uintptr_t address) const {
+    (void)set_protection(address, end - address, protection_at_rest());
   }
 
   ListLink link;  // among its node's

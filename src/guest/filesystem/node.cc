@@ -116,7 +116,7 @@ long Node::copy_more(int64_t most) {
 
 void Node::drop_copy() {
   origin_->rescue_link.unlink();
-  contents_.resize(0);
+  contents_.clear();
   copied_to_.reset();
   checked_to_ = INT64_MAX;
 }
@@ -165,7 +165,7 @@ void Node::forsake_disk() {
   contents_.set_spare(false);
   mappings_.visit_while([&](Mapping& mapping) {
     mapping.zero(size(), mapping.shared ? INT64_MAX : origin->size());
-    if (mapping.shared && origin->was_changed_in_place()) fill(mapping);
+    if (mapping.shared && origin->was_changed_in_place()) fill_from_image(mapping);
     return true;
   });
 }
@@ -210,7 +210,7 @@ long Node::read(MutableBytes destination, int64_t offset) {
   return read_at_rest(destination, offset);
 }
 
-long Node::read_at_rest(MutableBytes destination, int64_t offset) {
+size_t Node::read_at_rest(MutableBytes destination, int64_t offset) {
   if (offset >= size()) return 0;
   int64_t end = offset + std::min<size_t>(destination.size(), size() - offset);
   // A piece at a time, since `destination` may itself be one of the mappings.
@@ -316,14 +316,15 @@ void Node::for_each_page_of_data(const Mapping& mapping, Visit visit) {
   }
 }
 
+void Node::fill_from_image(const Mapping& mapping) {
+  aliases::settle(*this);
+  mapping.zero(0, size());
+  LiftedProtection lifted(mapping.begin, mapping.end - mapping.begin);
+  for_each_page_of_data(mapping, [&](MutableBytes page, int64_t at) { read_at_rest(page, at); });
+}
+
 long Node::fill(const Mapping& mapping) {
-  if (!is_on_disk()) {
-    aliases::settle(*this);
-    mapping.zero(0, size());
-    LiftedProtection lifted(mapping.begin, mapping.end - mapping.begin);
-    for_each_page_of_data(mapping, [&](MutableBytes page, int64_t at) { read(page, at); });
-    return 0;
-  }
+  if (!is_on_disk()) return fill_from_image(mapping), 0;
   look_at_disk();
   long count = 0;
   mapping.change(0, size(), [&](MutableBytes part, int64_t at) {

@@ -80,8 +80,8 @@ class Node : public heap::Allocated,
   // While it is on the disk, the image may have a copy beside that: see rescue.h. If either of
   // these two fails, the copy is dropped. The second returns how many bytes it has copied.
   enum class Copy { kSpare, kToBeTheFile };
-  long begin_copy(Copy purpose);
-  long copy_more(int64_t most);
+  [[nodiscard]] long begin_copy(Copy purpose);
+  [[nodiscard]] long copy_more(int64_t most);
   void drop_copy();
   // For a file that has grown. If it begins and ends as the copy does, it has probably only been
   // added to, and so is the copy. Otherwise this gives false, and the caller must drop that.
@@ -89,7 +89,7 @@ class Node : public heap::Allocated,
   // Only reading all of it again makes sure, so until then this machine reads its disk. The second
   // does a step of that, and returns how many bytes.
   bool has_doubtful_copy() const { return checked_to_ < size() && origin_->is_followed_here(); }
-  long check_more(int64_t most);
+  [[nodiscard]] long check_more(int64_t most);
   // The same on any machine.
   bool has_unchecked_copy() const { return checked_to_ < size(); }
   bool has_begun_copy() const { return copied_to_.has_value(); }
@@ -111,9 +111,9 @@ class Node : public heap::Allocated,
   int64_t size() const;
   // How much memory a mapping of that part takes at once. Holes take none.
   size_t stored_bytes(int64_t offset, size_t bytes) const;
-  long read(MutableBytes destination, int64_t offset);
+  [[nodiscard]] long read(MutableBytes destination, int64_t offset);
   // These two are for a file in the image. The first needs its mappings to be at rest, as at a cut.
-  long read_at_rest(MutableBytes destination, int64_t offset);
+  size_t read_at_rest(MutableBytes destination, int64_t offset);
   // The first page of [offset, end) that may be no hole, or else `end`.
   int64_t next_data(int64_t offset, int64_t end);
   // Just after a takeover, read() may first have to compare much of a large file. This does a step
@@ -122,16 +122,16 @@ class Node : public heap::Allocated,
     return is_on_disk() && !has_whole_copy() ? origin_->compare_more(offset, bytes) : 0;
   }
   // These three need it to be in the image. They keep its mappings up to date.
-  long write(Bytes source, int64_t offset);
-  long resize(int64_t bytes);
-  long allocate(int64_t offset, int64_t end);
+  [[nodiscard]] long write(Bytes source, int64_t offset);
+  [[nodiscard]] long resize(int64_t bytes);
+  [[nodiscard]] long allocate(int64_t offset, int64_t end);
   void exempt_from_limit() { contents_.exempt_from_limit(); }
   Contents& contents() { return contents_; }  // only to hand them over
 
   Mappings& mappings() { return mappings_; }
   bool is_mapped() const { return !mappings_.empty(); }
   // Brings a mapping up to date, as far as the file goes.
-  long fill(const Mapping& mapping);
+  [[nodiscard]] long fill(const Mapping& mapping);
   // Takes in what the server has stored through a mapping, before that stops being writable.
   // The first may pause, if it is part of a SoleCall.
   void take_back(const Mapping& mapping);
@@ -156,6 +156,7 @@ class Node : public heap::Allocated,
   // Calls `visit(the mapping's page, its offset)` for each such page.
   template <typename Visit>
   void for_each_page_of_data(const Mapping& mapping, Visit visit);
+  void fill_from_image(const Mapping& mapping);
   void write_to_private(Mapping& mapping, Bytes source, int64_t offset);
   // The disk comes first, since another program may be changing the file in place.
   bool reads_copy() const {

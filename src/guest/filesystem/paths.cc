@@ -85,7 +85,7 @@ long open_regular(Place& place, int flags, mode_t mode) {
         "guest.logs. If other programs need it, add its folder to guest.volumes.",
         place.path.for_kernel());
   }
-  if ((flags & O_TRUNC) != 0 && existed) place.node->resize(0);
+  if (long failure = (flags & O_TRUNC) != 0 && existed ? place.node->resize(0) : 0) return failure;
   return open_regular_file(*place.node, flags);
 }
 

@@ -28,12 +28,12 @@ enum class LastLink { kFollow, kKeep };
 inline LastLink last_link(bool keep) { return keep ? LastLink::kKeep : LastLink::kFollow; }
 
 // Succeeds if all but the last part of `path` exists. `folder_fd` is as for openat().
-long find_place(int folder_fd, const char* path, LastLink last, Place& place);
+[[nodiscard]] long find_place(int folder_fd, const char* path, LastLink last, Place& place);
 // Succeeds only if all of it does.
-long find_existing(int folder_fd, const char* path, LastLink last, Place& place);
+[[nodiscard]] long find_existing(int folder_fd, const char* path, LastLink last, Place& place);
 // For calls that make or remove a name. It follows no last link, even if slashes come after that.
-long find_name(int folder_fd, const char* path, Place& place);
-long read_link(const Place& place, MutableBytes target);
+[[nodiscard]] long find_name(int folder_fd, const char* path, Place& place);
+[[nodiscard]] long read_link(const Place& place, MutableBytes target);
 
 // The node of what exists at `place`. One that has to be made for a regular file can't be read.
 HeldNode hold_node(const Place& place);

@@ -33,13 +33,17 @@ long RangeLocks::set(const Range& wanted, bool wait) {
     const inner_waits::OutsideWait outside;
     if (suspend_until(kNever) == Woken::kBySignal) return -ERESTART;
   }
-  replace(wanted);
-  wake_interested(this, UINT32_MAX);
+  grant(wanted);
   return 0;
 }
 
+void RangeLocks::grant(const Range& wanted) {
+  replace(wanted);
+  wake_interested(this, UINT32_MAX);
+}
+
 void RangeLocks::unlock_all(const void* owner) {
-  if (!locks_.empty()) set({.owner = owner, .type = F_UNLCK}, false);
+  if (!locks_.empty()) grant({.owner = owner, .type = F_UNLCK});
 }
 
 size_t RangeLocks::size() {

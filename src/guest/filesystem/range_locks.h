@@ -24,7 +24,9 @@ class RangeLocks {
   std::optional<Range> find_conflict(const Range& wanted);
   // Replaces whatever the owner has in the range, if nothing is in the way. Otherwise gives
   // -EAGAIN, or with `wait` lets other threads run until it can; a signal gives -ERESTART.
-  long set(const Range& wanted, bool wait);
+  [[nodiscard]] long set(const Range& wanted, bool wait);
+  // For one that has no conflict.
+  void grant(const Range& wanted);
   void unlock_all(const void* owner);
   size_t size();
 

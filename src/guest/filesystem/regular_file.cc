@@ -35,14 +35,16 @@ constexpr int64_t kMaxReportBytes = 64 << 20;
 
 // A guest that was started from copies runs one that names another loader: see io/launch/loading.h.
 // Its memory has the true name.
-void restore_loaders_name(Node& program) {
+[[nodiscard]] long restore_loaders_name(Node& program) {
   const std::span segments(reinterpret_cast<const Elf64_Phdr*>(getauxval(AT_PHDR)),
                            getauxval(AT_PHNUM));
   const auto table = std::ranges::find(segments, PT_PHDR, &Elf64_Phdr::p_type);
   const auto name = std::ranges::find(segments, PT_INTERP, &Elf64_Phdr::p_type);
-  if (table == segments.end() || name == segments.end()) return;
+  if (table == segments.end() || name == segments.end()) return 0;
   const uintptr_t address = getauxval(AT_PHDR) - table->p_vaddr + name->p_vaddr;
-  program.write({reinterpret_cast<const uint8_t*>(address), name->p_filesz}, name->p_offset);
+  return std::min(
+      program.write({reinterpret_cast<const uint8_t*>(address), name->p_filesz}, name->p_offset),
+      0L);
 }
 
 }  // namespace
@@ -71,9 +73,12 @@ long open_regular_file(Node& node, int flags) {
 long open_report(const Place& place, int flags) {
   HeldNode copy(new Node(place.status.st_mode));
   copy->exempt_from_limit();
-  if (!make_up_report(place.path.view(), *copy)) {
+  const std::optional<long> made_up = make_up_report(place.path.view(), *copy);
+  if (made_up.value_or(0) != 0) return *made_up;
+  if (!made_up) {
     if (long failure = read_whole(place.path.for_kernel(), *copy)) return failure;
-    if (place.path.view() == "/proc/self/exe") restore_loaders_name(*copy);
+    if (long failure = place.path.view() == "/proc/self/exe" ? restore_loaders_name(*copy) : 0)
+      return failure;
   }
   return open_regular_file(*copy, flags);
 }

@@ -217,7 +217,7 @@ long StoredFile::set_lock_on_disk(RangeLocks& locks, const RangeLocks::Range& ra
   for (;;) {
     long result = locks.find_conflict(range) ? -EAGAIN : 0;
     if (result == 0 && range.type != F_UNLCK) result = disk_locks::take(node_, locks, range);
-    if (result == 0) locks.set(range, false);
+    if (result == 0) locks.grant(range);
     disk_locks::follow(node_);
     if (result != -EAGAIN) return result;
     if (!wait) return spend(Effort::kGlance), result;

@@ -14,21 +14,21 @@ class StoredFile : public File {
   StoredFile(Node& node, int flags);
   ~StoredFile() override;
 
-  long read(Buffers& buffers, int flags) final;
-  long write(Buffers& buffers) final;
+  [[nodiscard]] long read(Buffers& buffers, int flags) final;
+  [[nodiscard]] long write(Buffers& buffers) final;
   long describe(struct stat& status) final;
-  long serve_fcntl(int command, long argument) final;
-  long lock_whole(int operation) final;
+  [[nodiscard]] long serve_fcntl(int command, long argument) final;
+  [[nodiscard]] long lock_whole(int operation) final;
   void on_close() final;
   long seek(int64_t offset, int whence);
 
-  virtual long read_at(MutableBytes, int64_t /*offset*/) { return -EISDIR; }
-  virtual long write_at(Bytes, int64_t /*offset*/) { return -EBADF; }
+  [[nodiscard]] virtual long read_at(MutableBytes, int64_t /*offset*/) { return -EISDIR; }
+  [[nodiscard]] virtual long write_at(Bytes, int64_t /*offset*/) { return -EBADF; }
   virtual int64_t size() const { return 0; }
-  virtual long resize(int64_t /*bytes*/) { return -EINVAL; }
-  virtual long allocate(int64_t /*offset*/, int64_t /*end*/) { return 0; }
+  [[nodiscard]] virtual long resize(int64_t /*bytes*/) { return -EINVAL; }
+  [[nodiscard]] virtual long allocate(int64_t /*offset*/, int64_t /*end*/) { return 0; }
   // As getdents64().
-  virtual long list(MutableBytes) { return -ENOTDIR; }
+  [[nodiscard]] virtual long list(MutableBytes) { return -ENOTDIR; }
   Node& node() const { return node_; }
 
  protected:
@@ -36,9 +36,9 @@ class StoredFile : public File {
 
  private:
   int64_t start_of(int whence) const;
-  long lock_records(int command, struct flock& request);
-  long set_lock_on_disk(RangeLocks& locks, const RangeLocks::Range& range, bool wait);
-  long set_lock(RangeLocks& locks, const RangeLocks::Range& range, bool wait);
+  [[nodiscard]] long lock_records(int command, struct flock& request);
+  [[nodiscard]] long set_lock_on_disk(RangeLocks& locks, const RangeLocks::Range& range, bool wait);
+  [[nodiscard]] long set_lock(RangeLocks& locks, const RangeLocks::Range& range, bool wait);
 
   Node& node_;
   int idle_flags_;  // those that only F_GETFL shows, since memory needs no syncing or caching

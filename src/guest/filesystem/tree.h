@@ -22,17 +22,18 @@ const Entry* next_after(Node& folder, std::string_view name);
 Node* parent_of(Node& folder);
 bool is_removed(Node& folder);
 // Of any folder, also one of the machine's that is not here.
-long path_of(Node& folder, Path& path);
+[[nodiscard]] long path_of(Node& folder, Path& path);
 
 // Gives `node` a name where there is none: its first, or else a hard link.
-long add(Node& folder, std::string_view name, Node& node);
+[[nodiscard]] long add(Node& folder, std::string_view name, Node& node);
 // Makes something new and empty. A folder that has S_ISGID decides its group.
-long make(Node& folder, std::string_view name, mode_t mode, uid_t user, gid_t group, Node*& made);
+[[nodiscard]] long make(Node& folder, std::string_view name, mode_t mode, uid_t user, gid_t group,
+                        Node*& made);
 // As unlink(), or with `is_folder` as rmdir().
-long remove(Node& folder, std::string_view name, bool is_folder);
+[[nodiscard]] long remove(Node& folder, std::string_view name, bool is_folder);
 // As renameat2(), where `may_replace` is the lack of RENAME_NOREPLACE.
-long rename(Node& from, std::string_view from_name, Node& to, std::string_view to_name,
-            bool may_replace);
+[[nodiscard]] long rename(Node& from, std::string_view from_name, Node& to,
+                          std::string_view to_name, bool may_replace);
 
 // Drops `folder` if it is the machine's and leads to nothing any more, and so on upwards.
 void prune(Node& folder);

@@ -4,7 +4,7 @@
 namespace abreast::guest {
 
 // Gives a descriptor. `type` is that of socket().
-long open_unix_socket(int type);
+[[nodiscard]] long open_unix_socket(int type);
 long sys_socketpair(int family, int type, int protocol, int* fds);
 
 }  // namespace abreast::guest

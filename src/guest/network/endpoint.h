@@ -51,6 +51,6 @@ struct Binding {
 // -ECONNREFUSED.
 long refuse_own_port(const char* call, uint16_t port);
 // Gives 0 if the operator lets the server send there, and else names the refusal.
-long check_destination(const char* call, const Endpoint& destination);
+[[nodiscard]] long check_destination(const char* call, const Endpoint& destination);
 
 }  // namespace abreast::guest

@@ -5,6 +5,6 @@
 namespace abreast::guest {
 
 // Gives a descriptor. The arguments are those of socket().
-long open_netlink_socket(int type, int protocol);
+[[nodiscard]] long open_netlink_socket(int type, int protocol);
 
 }  // namespace abreast::guest

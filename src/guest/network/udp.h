@@ -7,7 +7,7 @@
 namespace abreast::guest::udp {
 
 // Gives a descriptor. `type` is that of socket(), for its flags.
-long open_socket(int family, int type);
+[[nodiscard]] long open_socket(int family, int type);
 
 // Call it before the batch's packets are taken.
 void begin_batch(const wire::Batch& batch);

@@ -9,7 +9,7 @@ class Options {
  public:
   Options();
 
-  long set(int level, int name, Bytes value);
+  [[nodiscard]] long set(int level, int name, Bytes value);
   // Nothing for one that is not supported.
   std::optional<int> get(int level, int name) const;
   bool is_on(int level, int name) const { return get(level, name).value_or(0) != 0; }

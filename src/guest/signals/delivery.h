@@ -41,7 +41,7 @@ bool attend_before_leaving(Frame* frame = nullptr);
 // For a function that the server calls. An interrupted `call` gives -EINTR, or -ERESTART if it may
 // be made again.
 template <typename Call>
-long serve(Call call) {
+[[nodiscard]] long serve(Call call) {
   enter_runtime();
   long result = 0;
   do {

@@ -4,6 +4,6 @@
 namespace abreast::guest {
 
 // Gives a descriptor. `type` is that of socket().
-long open_notify_socket(int type);
+[[nodiscard]] long open_notify_socket(int type);
 
 }  // namespace abreast::guest

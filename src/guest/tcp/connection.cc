@@ -181,7 +181,7 @@ void Connection::linger() {
   status_flags &= ~O_NONBLOCK;
   send_timeout_ms = options.linger_s * 1000U;
   descriptor_count = 1;  // or the wait would take it for closed, and release it again
-  retry_while_blocked(*this, true, 0, [&]() -> long {
+  (void)retry_while_blocked(*this, true, 0, [&]() -> long {
     noted(*this).awaits_room = true;
     return has_pcb && outstanding() > 0 ? -EAGAIN : 0;
   });

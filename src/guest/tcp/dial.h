@@ -10,7 +10,7 @@ class Dialler {
  public:
   // Sends a SYN, from any port if the tuple's own is 0. The server holds the new connection.
   // Gives a negated errno if it can't.
-  long dial(Stack& stack, wire::Tuple tuple, Connection*& made);
+  [[nodiscard]] long dial(Stack& stack, wire::Tuple tuple, Connection*& made);
   // The connection was dialled, and is leaving the table.
   void free_port(const Connection& connection) { count_port(connection.incarnation(), -1); }
   // These three are for a hand-over.

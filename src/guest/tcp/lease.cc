@@ -21,7 +21,7 @@ void Connection::settle_lease(size_t read_bytes, Bytes written) {
   if (!written.empty() && error == 0) {
     const iovec vector{const_cast<uint8_t*>(written.data()), written.size()};
     Buffers buffers(&vector, 1);
-    write(buffers);
+    (void)write(buffers);  // The offer had room for all, so only the connection's end loses any.
   }
   if (read_bytes == 0 || unread.empty()) return;
   const iovec vector{nullptr, read_bytes};

@@ -170,7 +170,7 @@ long Listener::take_port(wire::Ipv4Address address, uint16_t port, bool reachabl
 }
 
 long Listener::listen() {
-  if (port_ == 0) take_port(address_, 0, !options.ipv6_only);
+  if (long failure = port_ == 0 ? take_port(address_, 0, !options.ipv6_only) : 0) return failure;
   if (collides(address_, port_)) return -EADDRINUSE;
   listening_ = true;
   if (is_loopback(address_))

@@ -51,7 +51,7 @@ class Listener final : public TcpSocket {
  private:
   long bind_ipv4(wire::Ipv4Address address, uint16_t port);
   // Port 0 picks one. Clients reach the listener only if it is `reachable`.
-  long take_port(wire::Ipv4Address address, uint16_t port, bool reachable);
+  [[nodiscard]] long take_port(wire::Ipv4Address address, uint16_t port, bool reachable);
   // Whether another socket's use of `port` forbids this one's.
   bool collides(wire::Ipv4Address address, uint16_t port) const;
   void take_queue_of(Listener& other);

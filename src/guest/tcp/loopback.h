@@ -61,7 +61,8 @@ class LoopbackPort {
     return found == nullptr ? nullptr : &found->listener_;
   }
   // As connect() for `socket`, which is bound to `own`. If it succeeds, `socket` may be gone.
-  static long dial(const TcpSocket& socket, int fd, Endpoint own, const Endpoint& peer);
+  [[nodiscard]] static long dial(const TcpSocket& socket, int fd, Endpoint own,
+                                 const Endpoint& peer);
 
   bool has_callers() const { return !queue_.empty(); }
   LoopbackEnd* accept();

@@ -69,7 +69,7 @@ struct Tuning : heap::Allocated {
 class TcpSocket : public Socket {
  public:
   long set_option(int level, int name, Bytes value) override;
-  long get_option(int level, int name, OptionRoom room) final;
+  [[nodiscard]] long get_option(int level, int name, OptionRoom room) final;
 
   // The one that it belongs to for life.
   Stack& stack() const;
@@ -106,6 +106,6 @@ class TcpSocket : public Socket {
 };
 
 // Gives a descriptor. The arguments are those of socket().
-long open_socket(int family, int type, int protocol);
+[[nodiscard]] long open_socket(int family, int type, int protocol);
 
 }  // namespace abreast::guest::tcp

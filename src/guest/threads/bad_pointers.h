@@ -22,7 +22,7 @@ bool unless_it_faults(Work work) {
 
 // The failure is named, since a mistake of the runtime's own would look the same.
 template <typename Call>
-long with_efault(Call call) {
+[[nodiscard]] long with_efault(Call call) {
   long result = 0;
   if (unless_it_faults([&] { result = call(); })) return result;
   return refuse("with a bad pointer", "it gave EFAULT, as on Linux", EFAULT);
@@ -30,7 +30,7 @@ long with_efault(Call call) {
 
 // For the whole of a call. Afterwards, even if it was abandoned, lets go of what it has kept.
 template <typename Call>
-long run_call(Call call) {
+[[nodiscard]] long run_call(Call call) {
   const long result = with_efault(call);
   while (KeptByCall* kept = running_thread->kept) {
     running_thread->kept = kept->next;

@@ -15,7 +15,7 @@ namespace abreast::guest::disk_locks {
 
 // Just before `range` is set in `locks`. Gives -EAGAIN if another program is in the way, and
 // -ENOLCK if the server has locks on too many such files.
-long take(Node& node, const RangeLocks& locks, const RangeLocks::Range& range);
+[[nodiscard]] long take(Node& node, const RangeLocks& locks, const RangeLocks::Range& range);
 // After any change to the node's locks.
 void follow(Node& node);
 // Whether the last change to this machine's copy, if there was one, may have been made while the

@@ -28,7 +28,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   static void start();
 
   // Opens a regular file, and gives its key and its status.
-  static long sign(const char* path, struct stat& status, Digest& key);
+  [[nodiscard]] static long sign(const char* path, struct stat& status, Digest& key);
 
   // Whether this machine has the file with that key. It then keeps that open, for well over
   // the time for which the primary relies on that.
@@ -92,7 +92,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   // See ReadBlocks::compare_more().
   int64_t compare_more(int64_t offset, size_t bytes) const;
 
-  long read(MutableBytes destination, int64_t offset);
+  [[nodiscard]] long read(MutableBytes destination, int64_t offset);
   // The first stretch of [offset, end) that is no hole on this disk. Empty if there is none.
   std::pair<int64_t, int64_t> next_data(int64_t offset, int64_t end) const;
 

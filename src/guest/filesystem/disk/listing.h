@@ -13,7 +13,7 @@ namespace abreast::guest::disk {
 // Calls `visit(path, record)` for all that `folder` has from where its `fd` stands, but for the
 // dots, until that returns false. The path is empty if it would be too long.
 template <typename Visit>
-long list(long fd, std::string_view folder, Visit visit) {
+[[nodiscard]] long list(long fd, std::string_view folder, Visit visit) {
   Path path;
   alignas(dirent64) std::array<uint8_t, 2048> block;
   long count = 0;

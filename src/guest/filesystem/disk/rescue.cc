@@ -95,8 +95,9 @@ class Rescuer final : public Timer {
       const bool wants_spare = lacks_copy && has_room &&
                                (has_been_open_for_long(origin) || origin.only_grows() ||
                                 take_early_bytes(origin.size()));
+      // One that finds no room is tried again at the next look.
       if (wants_spare || (lacks_copy && origin.has_lost_path))
-        file.begin_copy(wants_spare ? Node::Copy::kSpare : Node::Copy::kToBeTheFile);
+        (void)file.begin_copy(wants_spare ? Node::Copy::kSpare : Node::Copy::kToBeTheFile);
       const bool has_work =
           file.has_whole_copy()
               ? must_be_forsaken(origin) || (file.has_doubtful_copy() && is_still(origin))
