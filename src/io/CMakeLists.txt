@@ -18,6 +18,7 @@ abreast_library(net
     link/link_dial.cc
     link/link_passes.cc
     link/link_reception.cc
+    link/seat_lines.cc
     link/tls_cipher.cc
     link/tls_context.cc
     link/tls_stream.cc
@@ -37,6 +38,7 @@ abreast_test(packet_port_test
   SOURCES packet/frame_receiver_test.cc packet/packet_port_test.cc packet/pcap_writer_test.cc
   USES net)
 abreast_test(link_test
-  SOURCES link/framing_test.cc link/tls_stream_test.cc link/link_broker_test.cc USES net)
+  SOURCES link/framing_test.cc link/tls_stream_test.cc link/link_broker_test.cc link/seat_lines_test.cc
+  USES net)
 abreast_test(etcd_test
   SOURCES etcd/etcd_test.cc USES net)

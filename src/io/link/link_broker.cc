@@ -56,11 +56,44 @@ void LinkBroker::ask(config::SocketAddress address, uint64_t question_id) {
   if (!requests_.post(request)) turn_down(request);
 }
 
+void LinkBroker::dial_seat(Lane lane, config::SocketAddress seat) {
+  const DialRequest request{seat, 0, LinkDial::Purpose::kSeat, Greeting::of_seat(lane, address())};
+  if (!requests_.post(request)) turn_down(request);
+}
+
 void LinkBroker::turn_down(const DialRequest& request) {
+  constexpr const char* kReason = "too many dials are under way";
   if (request.purpose == LinkDial::Purpose::kQuestion) {
     events_.post(Answered{request.attempt_id});
+  } else if (request.purpose == LinkDial::Purpose::kSeat) {
+    report(SeatCall{request.address, true, std::nullopt, kReason}, request.greeting);
   } else {
-    events_.post(DialFailed{request.attempt_id, "too many dials are under way"});
+    events_.post(DialFailed{request.attempt_id, kReason});
+  }
+}
+
+void LinkBroker::report(Event event, const Greeting& greeting) {
+  if (auto* call = std::get_if<SeatCall>(&event)) {
+    seat_calls(static_cast<Lane>(greeting.channel)).waiting.post(std::move(*call));
+  } else {
+    events_.post(std::move(event));
+  }
+}
+
+void LinkBroker::take_callers(LinkReception& reception, Time now) {
+  for (PeerLink& link : reception.advance(now)) events_.post(Accepted{std::move(link)});
+  while (auto asker = reception.take_lone(kQuestionChannel))
+    events_.post(Asked{std::move(asker->stream)});
+  while (auto mount = reception.take_lone(kMountChannel))
+    events_.post(Tunnelled{std::move(mount->stream)});
+  while (auto asker = reception.take_lone(kFilesChannel))
+    events_.post(AskedForFiles{std::move(asker->stream)});
+  for (Lane lane : kLanes) {
+    while (auto seat = reception.take_lone(static_cast<uint8_t>(lane))) {
+      seat->stream.send({});
+      seat->stream.flush();
+      report(SeatCall{seat->greeting.seat(), false, std::move(seat->stream)}, seat->greeting);
+    }
   }
 }
 
@@ -80,27 +113,21 @@ void LinkBroker::run() {
       if (std::cmp_less(std::ranges::count(dials, request->purpose, &LinkDial::purpose),
                         kMaxDials)) {
         dials.emplace_back(&context_, request->address, request->attempt_id, now, dial_timeout_,
-                           request->purpose);
+                           request->purpose, request->greeting);
       } else {
         turn_down(*request);
       }
     }
     for (auto dial = dials.begin(); dial != dials.end();) {
       std::optional<Event> end = dial->advance(now);
+      if (end) report(std::move(*end), dial->greeting());
       dial = end ? dials.erase(dial) : std::next(dial);
-      if (end) events_.post(std::move(*end));
     }
 
     std::vector<pollfd> waits{{.fd = wakeup_.fd(), .events = POLLIN}};
     if (!reception && listens_) reception.emplace(&context_, &listener_);
     if (reception) {
-      for (PeerLink& link : reception->advance(now)) events_.post(Accepted{std::move(link)});
-      while (auto asker = reception->take_lone(kQuestionChannel))
-        events_.post(Asked{std::move(*asker)});
-      while (auto mount = reception->take_lone(kMountChannel))
-        events_.post(Tunnelled{std::move(*mount)});
-      while (auto asker = reception->take_lone(kFilesChannel))
-        events_.post(AskedForFiles{std::move(*asker)});
+      take_callers(*reception, now);
       reception->add_waits(waits);
     }
     for (const LinkDial& dial : dials) dial.add_waits(waits);

@@ -9,9 +9,12 @@
 
 namespace abreast::io {
 
+class LinkReception;
+
 class LinkBroker {
  public:
   using Event = LinkEvent;
+  static constexpr size_t kMaxEvents = 256;
 
   // Listens on `link.address`, unless that is left for listen(). Rings `doorbell`, which must
   // outlive it, when there is an event. Throws Error if the certificates or the address can't be
@@ -30,6 +33,16 @@ class LinkBroker {
   // Leads to one Answered, as soon.
   void ask(config::SocketAddress address, uint64_t question_id);
 
+  // Leads to one SeatCall on that lane, as soon. Only once it listens.
+  void dial_seat(Lane lane, config::SocketAddress seat);
+
+  // These go straight to the thread that has the lane, whatever the main loop is doing.
+  struct SeatCalls {
+    const Doorbell doorbell;
+    Mailbox<SeatCall> waiting{kMaxEvents, &doorbell};
+  };
+  SeatCalls& seat_calls(Lane lane) { return lane == Lane::kMessages ? for_messages_ : for_tails_; }
+
   // Costs one atomic load when there is nothing. Events are lost if kMaxEvents are left waiting.
   std::optional<Event> poll() { return events_.take(); }
 
@@ -38,16 +51,18 @@ class LinkBroker {
   const std::optional<std::string>& warning() const { return warning_; }
 
  private:
-  static constexpr size_t kMaxEvents = 256;
   static constexpr size_t kMaxWaitingDials = 64;
 
   struct DialRequest {
     config::SocketAddress address;
     uint64_t attempt_id = 0;
     LinkDial::Purpose purpose = LinkDial::Purpose::kLink;
+    Greeting greeting{};
   };
 
   void turn_down(const DialRequest& request);
+  void report(Event event, const Greeting& greeting);
+  void take_callers(LinkReception& reception, Time now);
   void run();
 
   TlsContext context_;  // the thread's
@@ -60,6 +75,8 @@ class LinkBroker {
   Mailbox<DialRequest> requests_{kMaxWaitingDials, &wakeup_};
   Mailbox<TlsContext> renewals_{kMaxEvents, &wakeup_};
   Mailbox<Event> events_;
+  SeatCalls for_messages_;
+  SeatCalls for_tails_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

@@ -12,14 +12,18 @@ namespace abreast::io {
 constexpr Duration kAnswerWithin = 1500ms;
 
 LinkDial::LinkDial(const TlsContext* context, config::SocketAddress address, uint64_t attempt_id,
-                   Time now, Duration connect_timeout, Purpose purpose)
+                   Time now, Duration connect_timeout, Purpose purpose, Greeting greeting)
     : context_(context),
+      address_(address),
       attempt_id_(attempt_id),
       started_at_(now),
       connect_timeout_(connect_timeout),
+      greeting_(greeting),
       purpose_(purpose),
       channels_(purpose == Purpose::kLink ? kChannels : 1) {
-  ABREAST_CHECK(RAND_bytes(greeting_.session.data(), greeting_.session.size()) == 1);
+  if (purpose == Purpose::kLink)
+    ABREAST_CHECK(RAND_bytes(greeting_.session.data(), greeting_.session.size()) == 1);
+  if (purpose == Purpose::kQuestion) greeting_.channel = kQuestionChannel;
   for (Channel& channel : channels_) {
     channel.connecting = start_connecting(address);
     if (!channel.connecting) fail_with(errno);
@@ -39,14 +43,16 @@ std::optional<LinkEvent> LinkDial::advance(Time now) {
   }
   if (answer_) return Answered{attempt_id_, answer_};
   if (std::ranges::all_of(channels_, &Channel::welcomed)) {
+    if (purpose_ == Purpose::kSeat) return SeatCall{address_, true, std::move(channels_[0].stream)};
     std::vector<TlsStream> streams;
     for (Channel& channel : channels_) streams.push_back(std::move(*channel.stream));
     return Dialled{attempt_id_, join_channels(std::move(streams))};
   }
-  const Duration patience = purpose_ == Purpose::kLink ? kSetUpTimeout : kAnswerWithin;
+  const Duration patience = purpose_ == Purpose::kQuestion ? kAnswerWithin : kSetUpTimeout;
   if (failure_.empty() && now - started_at_ >= patience) failure_ = "the handshake timed out";
   if (failure_.empty()) return std::nullopt;
   if (purpose_ == Purpose::kQuestion) return Answered{attempt_id_, std::nullopt, was_refused_};
+  if (purpose_ == Purpose::kSeat) return SeatCall{address_, true, std::nullopt, failure_};
   return DialFailed{attempt_id_, failure_};
 }
 
@@ -64,7 +70,7 @@ void LinkDial::advance_connecting(Channel& channel, Time now) {
 void LinkDial::advance_greeting(Channel& channel, uint8_t index) {
   TlsStream& stream = *channel.stream;
   if (!channel.greeted && stream.handshake()) {
-    greeting_.channel = purpose_ == Purpose::kLink ? index : kQuestionChannel;
+    if (purpose_ == Purpose::kLink) greeting_.channel = index;
     stream.send({bytes_of(greeting_)});
     channel.greeted = true;
   }

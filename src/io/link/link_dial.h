@@ -1,4 +1,4 @@
-// The dialler's half of making a link, or of asking a question.
+// The dialler's half of making a link or a seat's line, or of asking a question.
 #pragma once
 
 #include <poll.h>
@@ -11,15 +11,17 @@ namespace abreast::io {
 
 class LinkDial {
  public:
-  enum class Purpose { kLink, kQuestion };
+  enum class Purpose { kLink, kQuestion, kSeat };
 
+  // A `greeting` is given only for a seat's line.
   LinkDial(const TlsContext* context, config::SocketAddress address, uint64_t attempt_id, Time now,
-           Duration connect_timeout, Purpose purpose = Purpose::kLink);
+           Duration connect_timeout, Purpose purpose = Purpose::kLink, Greeting greeting = {});
 
   // Does what can be done without waiting. Once it has given an event, the attempt is over.
   std::optional<LinkEvent> advance(Time now);
   void add_waits(std::vector<pollfd>& waits) const;
   Purpose purpose() const { return purpose_; }
+  const Greeting& greeting() const { return greeting_; }
 
  private:
   struct Channel {
@@ -34,6 +36,7 @@ class LinkDial {
   void advance_greeting(Channel& channel, uint8_t index);
 
   const TlsContext* context_;
+  config::SocketAddress address_;
   uint64_t attempt_id_;
   Time started_at_;
   Duration connect_timeout_;

@@ -6,7 +6,8 @@
 //
 // A connection that greets as kQuestionChannel is no part of a link. It gets one message, and ends.
 // Nor is one that greets as kMountChannel: see io/mount/tunnel.h. Nor one that greets as
-// kFilesChannel: see daemon/loop/file_courier.h.
+// kFilesChannel: see daemon/loop/file_courier.h. One that greets as a Lane is a line between two
+// seats: see seat_lines.h. It is answered with an empty message at once.
 #pragma once
 
 #include <array>
@@ -23,12 +24,38 @@ inline constexpr uint8_t kMountChannel = 0xfe;
 inline constexpr uint8_t kFilesChannel = 0xfd;
 inline constexpr Duration kSetUpTimeout = 3s;
 
+// Two seats have a line of each, so that a vote never queues behind a tail.
+enum class Lane : uint8_t { kMessages = 0xfc, kTails = 0xfb };
+inline constexpr std::array kLanes = {Lane::kMessages, Lane::kTails};
+
+inline bool is_known_channel(uint8_t channel) {
+  return channel < kChannels || channel >= static_cast<uint8_t>(kLanes.back());
+}
+
 struct Greeting {
   static constexpr std::array<char, 7> kProtocol = {'a', 'b', 'r', 'e', 'a', 's', 't'};
 
   std::array<char, 7> protocol = kProtocol;
   uint8_t channel = 0;
-  std::array<uint8_t, 16> session{};  // random
+  std::array<uint8_t, 16> session{};  // random, or for a Lane the Caller
+
+  struct Caller {
+    uint32_t host;
+    uint32_t port;
+  };
+
+  static Greeting of_seat(Lane lane, config::SocketAddress own) {
+    Greeting greeting{.channel = static_cast<uint8_t>(lane)};
+    const Caller caller{own.host.value, own.port};
+    std::ranges::copy(bytes_of(caller), greeting.session.begin());
+    return greeting;
+  }
+
+  // Where the seat that sent it listens.
+  config::SocketAddress seat() const {
+    const Caller caller = Reader(session).take<Caller>().value_or(Caller{});
+    return {{caller.host}, static_cast<uint16_t>(caller.port)};
+  }
 };
 
 inline PeerLink join_channels(std::vector<TlsStream> streams) {

@@ -107,18 +107,17 @@ bool LinkReception::hear(Caller& caller) {
   Reader reader(*message);
   caller.greeting = reader.take<Greeting>();
   return caller.greeting && reader.done() && caller.greeting->protocol == Greeting::kProtocol &&
-         (caller.greeting->channel < kChannels || caller.greeting->channel == kQuestionChannel ||
-          caller.greeting->channel == kMountChannel || caller.greeting->channel == kFilesChannel);
+         is_known_channel(caller.greeting->channel);
 }
 
-std::optional<TlsStream> LinkReception::take_lone(uint8_t channel) {
+std::optional<LinkReception::Lone> LinkReception::take_lone(uint8_t channel) {
   auto asker = std::ranges::find_if(callers_, [&](const Caller& caller) {
     return caller.greeting && caller.greeting->channel == channel;
   });
   if (asker == callers_.end()) return std::nullopt;
-  TlsStream stream = std::move(asker->stream);
+  Lone lone{std::move(asker->stream), asker->greeting.value_or(Greeting{})};
   callers_.erase(asker);
-  return stream;
+  return lone;
 }
 
 std::optional<PeerLink> LinkReception::take_link() {

@@ -25,6 +25,11 @@ class LinkReception {
   static constexpr size_t kMaxStrangers = 64;
   static constexpr size_t kMaxCallers = 128;  // with a pass
 
+  struct Lone {
+    TlsStream stream;
+    Greeting greeting;
+  };
+
   // Both must outlive it.
   LinkReception(const TlsContext* context, const Descriptor* listener)
       : context_(context), listener_(listener), passes_(context) {}
@@ -32,7 +37,7 @@ class LinkReception {
   // Does a bounded amount of what can be done without waiting, and gives the links that are ready.
   std::vector<PeerLink> advance(Time now);
   // Gives a caller that advance() has found to have greeted as that `channel`, of no link.
-  std::optional<TlsStream> take_lone(uint8_t channel);
+  std::optional<Lone> take_lone(uint8_t channel);
   void add_waits(std::vector<pollfd>& waits) const;
   bool idle() const { return lobby_.empty() && callers_.empty() && can_accept_; }
 

@@ -54,7 +54,15 @@ struct AskedForFiles {
   TlsStream stream;
 };
 
-using LinkEvent =
-    std::variant<Accepted, Dialled, DialFailed, Asked, Answered, Tunnelled, AskedForFiles>;
+// What has come of a dial to another seat, or of one from it. Only SeatLines is given these.
+struct SeatCall {
+  config::SocketAddress seat;
+  bool was_dialled_here = false;
+  std::optional<TlsStream> stream;
+  std::string failure;  // a phrase, if there is no stream
+};
+
+using LinkEvent = std::variant<Accepted, Dialled, DialFailed, Asked, Answered, Tunnelled,
+                               AskedForFiles, SeatCall>;
 
 }  // namespace abreast::io

@@ -108,6 +108,13 @@ bool is_answered(int fd) {
 
 bool has_unanswered_probes(int fd) { return info_of(fd).tcpi_probes > 1; }
 
+bool is_stalled(int fd) {
+  constexpr uint32_t kStalledAfterMs = 300;
+  const tcp_info info = info_of(fd);
+  return info.tcpi_probes > 1 ||
+         (info.tcpi_retransmits > 0 && info.tcpi_last_ack_recv >= kStalledAfterMs);
+}
+
 void give_priority(int fd) {
   set_option(fd, IPPROTO_IP, IP_TOS, int{IPTOS_DSCP_EF});
   set_option(fd, SOL_SOCKET, SO_PRIORITY, kInteractivePriority);

@@ -41,6 +41,9 @@ uint64_t acknowledged_bytes(int fd);
 // Of a connection that is tuned for the link, and so is probed each second while it is idle.
 bool is_answered(int fd);
 bool has_unanswered_probes(int fd);
+// Likewise: the other machine has ignored what was sent for 300 ms, or two probes. A process there
+// that is only busy, or reads nothing, is not taken for that.
+bool is_stalled(int fd);
 
 // Lets its packets pass others in this machine's queues, and in those of switches that care.
 void give_priority(int fd);
