@@ -17,19 +17,20 @@ constexpr size_t kMaxFlushBytes = 1 << 20;
 
 }  // namespace
 
-Link::Link(const config::Config& config, const Doorbell& doorbell)
-    : config_(config),
-      doorbell_(doorbell),
-      broker_(config.link, &doorbell, config.fleet.copy_socket.empty()) {
-  if (broker_.warning()) spdlog::warn(*broker_.warning());
+bool deliver_testimony(io::LinkEvent& event, replica::Node& node) {
+  if (auto* asked = std::get_if<io::Asked>(&event)) {
+    const std::string testimony = node.on_question();
+    asked->stream.send({Buffer(testimony.begin(), testimony.end())});
+    asked->stream.flush();
+    return true;
+  }
+  const auto* answered = std::get_if<io::Answered>(&event);
+  if (answered != nullptr) node.on_testimony(answered->question_id, answered->answer);
+  return answered != nullptr;
 }
 
 void Link::dial(const std::string& address) {
   broker_.dial(config::SocketAddress::parse(address).value_or(config::SocketAddress{}), ++attempt_);
-}
-
-void Link::ask(uint64_t id, const std::string& address) {
-  broker_.ask(config::SocketAddress::parse(address).value_or(config::SocketAddress{}), id);
 }
 
 void Link::hang_up() {
@@ -187,6 +188,7 @@ bool Link::deliver_messages(Channel channel, bool readable, replica::Node& node)
 
 void Link::deliver_events(replica::Node& node) {
   while (auto event = broker_.poll()) {
+    if (deliver_testimony(*event, node)) continue;
     if (auto* accepted = std::get_if<io::Accepted>(&*event)) {
       if (!peer_ && node.accepts_link()) {
         connect(std::move(accepted->link), node);
@@ -196,16 +198,10 @@ void Link::deliver_events(replica::Node& node) {
       }
     } else if (auto* dialled = std::get_if<io::Dialled>(&*event)) {
       if (dialled->attempt_id == attempt_) connect(std::move(dialled->link), node);
-    } else if (auto* asked = std::get_if<io::Asked>(&*event)) {
-      const std::string testimony = node.on_question();
-      asked->stream.send({Buffer(testimony.begin(), testimony.end())});
-      asked->stream.flush();
     } else if (auto* tunnelled = std::get_if<io::Tunnelled>(&*event)) {
       mounts_.adopt(std::move(tunnelled->stream), Clock::now());
     } else if (auto* asker = std::get_if<io::AskedForFiles>(&*event)) {
       file_askers_.push_back(std::move(asker->stream));
-    } else if (auto* answered = std::get_if<io::Answered>(&*event)) {
-      node.on_testimony(answered->question_id, answered->answer);
     } else if (auto& failed = std::get<io::DialFailed>(*event); failed.attempt_id == attempt_) {
       node.on_link_down(failed.reason);
     }

@@ -12,17 +12,19 @@
 
 namespace abreast::daemon {
 
+// Deals with a question from another machine, or the answer to one. False for any other event.
+bool deliver_testimony(io::LinkEvent& event, replica::Node& node);
+
 class Link {
  public:
-  Link(const config::Config& config, const Doorbell& doorbell);
+  // All must outlive it.
+  Link(const config::Config& config, io::LinkBroker& broker, const Doorbell& doorbell)
+      : config_(config), doorbell_(doorbell), broker_(broker) {}
 
-  void listen() { broker_.listen(); }  // a warm copy does so only once it may take a place
-  void take_up(io::TlsContext context) { broker_.take_up(std::move(context)); }  // on any thread
   io::MountGateway& mounts() { return mounts_; }
   // Other machines' connections, on which they ask for kept files.
   std::vector<io::TlsStream> take_file_askers() { return std::exchange(file_askers_, {}); }
   void dial(const std::string& address);
-  void ask(uint64_t id, const std::string& address);
   void hang_up();
   void send(replica::Channel channel, std::initializer_list<Bytes> message);
   uint64_t control_acknowledged() const;
@@ -103,7 +105,7 @@ class Link {
 
   const config::Config& config_;
   const Doorbell& doorbell_;
-  io::LinkBroker broker_;
+  io::LinkBroker& broker_;
   io::MountGateway mounts_{config_.machine.name, config_.service.address};
   std::vector<io::TlsStream> file_askers_;
   uint64_t attempt_ = 0;  // the dial whose outcome is wanted

@@ -36,9 +36,6 @@ constexpr const char* kGuestAwaitsMemory =
     "or restart the service on larger machines.";
 constexpr Duration kLookAtMemoryEvery = 5ms;
 constexpr Duration kStuckAfter = 2s;
-constexpr size_t kMaxQuestions = 16;
-constexpr Duration kAnsweringTakes = 100ms;
-constexpr const char* kTooBusy = "The replica is too busy to answer.";
 
 }  // namespace
 
@@ -47,11 +44,11 @@ Loop::Loop(const config::Config& config)
       environment_(config),
       node_(environment_, replica_settings(config), Clock::now()),
       record_(wire::kMaxRecordBytes),
-      questions_(kMaxQuestions, &environment_.doorbell()),
-      admin_(replica_socket(config), [this](auto command) { return ask_loop(command); }) {
+      questions_(environment_.doorbell()),
+      admin_(replica_socket(config), [this](auto command) { return questions_.ask(command); }) {
   // A fleet's agent serves HTTP for the machine.
   if (!config.in_fleet())
-    web_ = admin::serve_web(config.http, [this](auto command) { return ask_loop(command); });
+    web_ = admin::serve_web(config.http, [this](auto command) { return questions_.ask(command); });
   if (config.in_fleet()) node_.join_only_in(0);
   if (!config.fleet.copy_socket.empty()) node_.only_keep_copy();
   if (!config.debug.capture.empty()) capture_.emplace(config.debug.capture);
@@ -67,7 +64,8 @@ void Loop::run() {
   WorkMeter work;
   Time spin_until{};
   for (Time next{};;) {
-    look(Clock::now() < spin_until || link.has_more() ? Time{} : next);
+    const bool has_more = link.has_more() || environment_.seat_lines().has_more();
+    look(Clock::now() < spin_until || has_more ? Time{} : next);
     Time now = Clock::now();
     hold_ups.look(now, next);
     node_.set_time(now, work.in_last_round(now));
@@ -77,6 +75,7 @@ void Loop::run() {
     if (link.deliver_messages(Channel::kControl, ready(kControl), node_))
       link.mounts().note_partner_heard(now);
     traffic |= link.deliver_messages(Channel::kStream, ready(kStream), node_);
+    environment_.deliver_seat_messages(ready(kSeats), node_);
     read_mailboxes();
     if (stop.received()) node_.leave();
     if (now >= memory_look_at_) look_at_memory(now);
@@ -90,6 +89,7 @@ void Loop::run() {
 
     environment_.port().flush();
     link.flush(node_);
+    next = std::min(next, environment_.flush_seat_messages(now));
     link.mounts().flush(node_.record(), now);
     if (capture_) capture_->flush_if_due(now);
     guest_signals.look(environment_.guest(), now);
@@ -165,6 +165,7 @@ void Loop::look(Time deadline) {
                      POLLIN};
   watched_[kControl] = environment_.link().watch(Channel::kControl);
   watched_[kStream] = environment_.link().watch(Channel::kStream);
+  watched_[kSeats] = {environment_.seat_lines().fd(), POLLIN};
   watched_[kMounts] = {environment_.link().mounts().fd(), POLLIN};
 
   if (sleeps) guest.set_host_asleep(true);
@@ -220,40 +221,14 @@ void Loop::read_mailboxes() {
   environment_.link().deliver_events(node_);
   for (io::TlsStream& asker : environment_.link().take_file_askers())
     environment_.guests().send_files(std::move(asker));
-  while (auto reply = environment_.etcd().poll()) {
-    const std::string& cluster = reply->second.cluster;
-    const bool is_another = !cluster.empty() && cluster != etcd_cluster_ &&
-                            !std::exchange(etcd_cluster_, cluster).empty();
-    if (is_another || reply->second.is_restored.value_or(false)) node_.on_arbiter_replaced();
-    if (environment_.stop_watch().on_reply(reply->first, reply->second, node_.record(),
-                                           Clock::now()))
-      continue;
+  while (auto reply = environment_.take_arbiters_reply(node_)) {
     if (environment_.restart_watch().on_reply(reply->first, reply->second, node_)) continue;
     node_.on_arbiter_reply(from_etcd(reply->first, std::move(reply->second)));
   }
-  while (auto question = questions_.take()) {
-    try {
-      // An operator who has been told that a command failed must not find it done after all.
-      if (Clock::now() >= question->expires_at) throw Error(kTooBusy);
-      question->answer.set_value(answer(question->command));
-    } catch (const Error&) {
-      question->answer.set_exception(std::current_exception());
-    }
-  }
+  questions_.answer_all([this](const std::string& command) { return answer(command); });
 }
 
-// On the admin and web threads.
-std::string Loop::ask_loop(std::string_view command) {
-  Question question{std::string(command), Clock::now() + kCommandExpiresAfter};
-  std::future<Answer> future = question.answer.get_future();
-  if (!questions_.post(std::move(question)) ||
-      future.wait_for(kCommandExpiresAfter + kAnsweringTakes) != std::future_status::ready) {
-    throw Error(kTooBusy);
-  }
-  return future.get()();
-}
-
-Loop::Answer Loop::answer(const std::string& command) {
+Answer Loop::answer(const std::string& command) {
   auto later = [](auto to_json, auto facts) -> Answer { return std::bind_front(to_json, facts); };
   if (command == "restore-record" || command == "revive") {
     return later(admin::restoring_json, node_.restore_record(command == "revive"));
@@ -274,7 +249,7 @@ Loop::Answer Loop::answer(const std::string& command) {
   if (auto order = config_.in_fleet() ? decode_order(command) : std::nullopt) {
     // Decided here, between events, so that a replica with any state never leaves.
     leaving_ = order->leave && node_.status().role == "spare";
-    environment_.link().listen();
+    environment_.broker().listen();
     environment_.begin_keeping_records();
     node_.join_only_in(order->join_epoch);
   } else if (auto change = admin::LimitChange::from_command(command)) {
@@ -296,7 +271,7 @@ void Loop::set_limit(const admin::LimitChange& change) {
   spdlog::info("An operator sets {} to {}.", row_of(change.limit).setting, change.value);
 }
 
-Loop::Answer Loop::give_signal(const admin::SignalOrder& signal) {
+Answer Loop::give_signal(const admin::SignalOrder& signal) {
   if (!signal.only_asks && !node_.give(signal.order()))
     throw Error("This machine does not serve just now.");
   const auto& guest = environment_.guest();
@@ -308,7 +283,7 @@ Loop::Answer Loop::give_signal(const admin::SignalOrder& signal) {
   return [outcome] { return fmt::format(R"({{"outcome": "{}"}})", outcome); };
 }
 
-Loop::Answer Loop::describe(bool with_histograms) {
+Answer Loop::describe(bool with_histograms) {
   replica::Status status = node_.status();
   if (guest_awaits_memory_) status.note = kGuestAwaitsMemory;
   if (status.serving && status.note.empty() && environment_.guest().is_outrun()) {
@@ -327,7 +302,7 @@ Loop::Answer Loop::describe(bool with_histograms) {
       .release = environment_.guest_release(),
       .remarks = environment_.guest().remarks(),
       .neglect = environment_.guest().neglect(),
-      .advice = environment_.upkeep().advice(),
+      .advice = environment_.advice(node_),
       .gauges = environment_.guest().gauges(),
       .batched_protects = environment_.link().guest_batched_protects(),
       .resync_done_bytes = resync.done_bytes,
@@ -348,9 +323,6 @@ Loop::Answer Loop::describe(bool with_histograms) {
       .log_lines_dropped = io::log_lines_dropped(),
       .guest_log_lines_dropped = environment_.guest().log_lines_dropped(),
       .capture_packets_dropped = capture_ ? capture_->packets_dropped() : 0};
-  if (!node_.arbiter_trouble().empty()) machine.advice.push_back(node_.arbiter_trouble());
-  if (const std::string_view hidden = environment_.etcd().shortcoming(); !hidden.empty())
-    machine.advice.emplace_back(hidden);
   return [status = std::move(status), machine = std::move(machine), with_histograms,
           volumes = config_.guest.volumes, on_files = environment_.origin().adviser(),
           updates = environment_.origin().updates()]() mutable {

@@ -2,13 +2,12 @@
 // when there is none. Heartbeats leave from here too, so they vouch for its progress.
 #pragma once
 
-#include <future>
-
 #include "daemon/admin/admin_socket.h"
 #include "daemon/admin/limit_change.h"
 #include "daemon/admin/signal_order.h"
 #include "daemon/admin/web.h"
 #include "daemon/loop/intake.h"
+#include "daemon/loop/questions.h"
 #include "daemon/loop/real_environment.h"
 #include "io/packet/pcap_writer.h"
 
@@ -32,14 +31,6 @@ class Loop {
   bool is_left_out() const;
 
  private:
-  // Gives an answer's text. It runs on the asker's thread, so a reader of the status costs the loop
-  // only the copying of some figures.
-  using Answer = std::function<std::string()>;
-  struct Question {
-    std::string command;
-    Time expires_at;  // when its asker gives up
-    std::promise<Answer> answer;
-  };
   enum Watched {
     kDoorbell,
     kGuestWake,
@@ -47,6 +38,7 @@ class Loop {
     kPort,
     kControl,
     kStream,
+    kSeats,
     kMounts,
     kWatchedCount
   };
@@ -59,7 +51,6 @@ class Loop {
   void read_mailboxes();
   void note_turn(Time now);
   void look_at_memory(Time now);
-  std::string ask_loop(std::string_view command);
   // Throws Error if the command is refused.
   Answer answer(const std::string& command);
   void set_limit(const admin::LimitChange& change);
@@ -75,7 +66,6 @@ class Loop {
   Buffer record_;
   std::optional<io::PcapWriter> capture_;
   Time guest_seen_at_{};
-  std::string etcd_cluster_;  // that last answered
   bool leaving_ = false;
   Duration busy_{};  // in rounds that had traffic
   Time memory_look_at_{};
@@ -84,7 +74,7 @@ class Loop {
   std::atomic<Time> turned_at_ = Clock::now();
   std::atomic<uint64_t> lineage_ = 0;  // of the state that it holds, or 0
   std::atomic<uint64_t> epoch_ = 0;
-  Mailbox<Question> questions_;
+  Questions questions_;
   admin::AdminServer admin_;
   std::shared_ptr<admin::Web> web_;
 };

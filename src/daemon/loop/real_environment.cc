@@ -1,11 +1,8 @@
 #include "daemon/loop/real_environment.h"
 
 #include <net/if.h>
-#include <openssl/rand.h>
-#include <openssl/sha.h>
 #include <spdlog/spdlog.h>
 
-#include "base/check.h"
 #include "config/machine_memory.h"
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
@@ -29,20 +26,16 @@ static bool service_has_started(const config::Config& config, const Credentials&
   }
 }
 
-RealEnvironment::RealEnvironment(const config::Config& config, const io::EtcdAccess& access)
-    : config_(config),
+RealEnvironment::RealEnvironment(const config::Config& config)
+    : SeatEnvironment(config),
+      config_(config),
       port_(config.service, port_options(config)),
-      etcd_(access, config.arbiter.timeout, &doorbell_),
       memory_([] { return config::machine_memory(); }),
-      link_(config, doorbell_),
-      upkeep_(config, access,
-              {.link = [this](io::TlsContext context) { link_.take_up(std::move(context)); },
-               .etcd = [this](io::EtcdAccess renewed) { etcd_.take_up(std::move(renewed)); },
-               .is_locked_out = [this] { return etcd_.is_locked_out(); }}) {
+      link_(config, broker(), doorbell()) {
   if (!config.storage.is_on()) return;
   const config::StorageKey key = config::load_storage_key(config.storage);
-  store_thread_.emplace(config.storage.folder, key.bytes, doorbell_);
-  ring_thread_.emplace(config.storage.folder, key.bytes, doorbell_);
+  store_thread_.emplace(config.storage.folder, key.bytes, doorbell());
+  ring_thread_.emplace(config.storage.folder, key.bytes, doorbell());
 }
 
 // Restarting a machine's network makes a VLAN or a bond anew, and may delete an overlay.
@@ -79,7 +72,7 @@ void RealEnvironment::start_guest() {
 // files, or is sent. Any guest will do until then.
 bool RealEnvironment::fall_back_on_placeholder() {
   if (config_.in_fleet() || permit() || guests_.release() == placeholder_release()) return false;
-  if (kept_record().empty() && !service_has_started(config_, upkeep_.credentials())) return false;
+  if (kept_record().empty() && !service_has_started(config_, upkeep().credentials())) return false;
   spdlog::warn(
       "{} cannot be loaded from this machine's disk, so the service's own copies will be used.",
       guests_.release().command.empty() ? "The server" : guests_.release().command.front());
@@ -112,7 +105,7 @@ bool RealEnvironment::start_guest_on_files() {
 }
 
 void RealEnvironment::prepare_next_guest(const replica::NextGuest& next) {
-  guests_.prepare(next, guest_options(config_, port_.mtu()), upkeep_.credentials());
+  guests_.prepare(next, guest_options(config_, port_.mtu()), upkeep().credentials());
 }
 
 void RealEnvironment::take_up_next_guest() {
@@ -218,18 +211,6 @@ void RealEnvironment::expect_warm_joiner(bool expects) {
   if (gives_up && !needs_tracking() && image_ && !link_.carries_image()) image_->stop_tracking();
 }
 
-// An order to stop or restart lets touches pass. They tell how far the disks have come, and a
-// recovery that missed that would take etcd to have forgotten something.
-void RealEnvironment::ask_arbiter(const replica::ArbiterRequest& request) {
-  io::EtcdRequest asked = to_etcd(config_, request);
-  const bool is_touch =
-      request.kind == replica::ArbiterRequest::Kind::kSwap && request.next == request.expected;
-  if (!is_touch && !asked.only_reads() &&
-      (restart_watch_.holds_back(request.id, asked) || stop_watch_.is_stopping()))
-    return;
-  etcd_.submit(request.id, std::move(asked));
-}
-
 // A fleet's machine may have one for another service.
 std::optional<uint64_t> RealEnvironment::permit() {
   const std::optional<Permit> permit = read_permit(config_);
@@ -255,21 +236,5 @@ void RealEnvironment::seed_guest() {
   guest().set_secret(seed);
   explicit_bzero(seed.data(), seed.size());
 }
-
-void RealEnvironment::random_bytes(MutableBytes out) {
-  ABREAST_CHECK(RAND_bytes(out.data(), static_cast<int>(out.size())) == 1);
-}
-
-uint32_t RealEnvironment::keyed_hash(const replica::Secret& secret, uint64_t value) {
-  struct {
-    replica::Secret secret;
-    uint64_t value;
-  } input{secret, value};
-  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest;
-  SHA256(bytes_of(input).data(), sizeof input, digest.data());
-  return Reader(digest).take<uint32_t>().value_or(0);
-}
-
-void RealEnvironment::log(const std::string& sentence) { spdlog::info(sentence); }
 
 }  // namespace abreast::daemon

@@ -7,35 +7,26 @@
 #include "daemon/loop/memory_watch.h"
 #include "daemon/loop/preloader.h"
 #include "daemon/loop/restart_order.h"
-#include "daemon/loop/stop_order.h"
-#include "daemon/loop/upkeep.h"
-#include "daemon/loop/wall_clock_reader.h"
+#include "daemon/loop/seat_environment.h"
 #include "io/disk/ring_thread.h"
 #include "io/disk/store_thread.h"
-#include "io/etcd/etcd_worker.h"
 #include "io/launch/guest_process.h"
 #include "io/packet/interface_watch.h"
 #include "io/packet/packet_port.h"
 
 namespace abreast::daemon {
 
-class RealEnvironment final : public replica::Environment {
+class RealEnvironment final : public SeatEnvironment {
  public:
   // Throws Error if anything that the configuration names can't be had. `config` must outlive it.
-  explicit RealEnvironment(const config::Config& config)
-      : RealEnvironment(config, io::EtcdAccess(config.arbiter)) {}
+  explicit RealEnvironment(const config::Config& config);
   ~RealEnvironment() override { guests_.end_deploy(); }
 
-  const Doorbell& doorbell() const { return doorbell_; }  // rung by every other thread
   io::PacketPort& port() { return port_; }
   Link& link() { return link_; }
-  io::EtcdWorker& etcd() { return etcd_; }
   RestartWatch& restart_watch() { return restart_watch_; }
-  StopWatch& stop_watch() { return stop_watch_; }
-  const StopWatch& stop_watch() const { return stop_watch_; }
   // A fleet's warm copy would share the file with a replica, until it has become that itself.
   void begin_keeping_records() { keeps_records_ = true; }
-  const Upkeep& upkeep() const { return upkeep_; }
   launch::GuestProcess& guest() { return guests_.present(); }
   Guests& guests() { return guests_; }
   GuestOrigin& origin() { return guests_.origin(); }
@@ -84,10 +75,8 @@ class RealEnvironment final : public replica::Environment {
   void hear_shared_mac(bool hears) override { port_.hear_shared_mac(hears); }
 
   void dial(const std::string& address) override { link_.dial(address); }
-  void ask_machine(uint64_t id, const std::string& address) override { link_.ask(id, address); }
   void hang_up() override;
   Duration distance() const override { return link_.distance(); }
-  bool certificate_has_expired() const override { return upkeep_.certificate_has_expired(); }
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override {
     link_.send(channel, message);
   }
@@ -169,26 +158,19 @@ class RealEnvironment final : public replica::Environment {
   replica::Work trial_work() override { return guests_.trial_work(); }
   void thaw_shadow() override { guests_.thaw(); }
 
-  void ask_arbiter(const replica::ArbiterRequest& request) override;
   bool may_start_empty(uint64_t lineage) override;
   std::optional<uint64_t> permit() override;
   void started_empty() override;
   void keep_record(const std::string& text) override;
   std::string kept_record() override { return kept_record_.read(); }
 
-  void random_bytes(MutableBytes out) override;
-  uint32_t keyed_hash(const replica::Secret& secret, uint64_t value) override;
-  int64_t wall_clock_ns() override { return wall_clock().count(); }
-  replica::WallClock read_wall_clock() override { return wall_clock_.read(); }
-  void log(const std::string& sentence) override;
-  void fail(const std::string& sentence) override { throw Error(sentence); }
-
  private:
   using Order = dirty::ImageThread::Order;
   using Role = dirty::ImageThread::Role;
 
-  RealEnvironment(const config::Config& config, const io::EtcdAccess& access);
-
+  bool holds_back(uint64_t id, const io::EtcdRequest& request) override {
+    return restart_watch_.holds_back(id, request);
+  }
   void keep_interface() const;
   bool fall_back_on_placeholder();
   dirty::TrackedImage& image();
@@ -200,17 +182,13 @@ class RealEnvironment final : public replica::Environment {
   bool needs_tracking() const { return expects_warm_joiner_ || store_thread_; }
 
   const config::Config& config_;
-  Doorbell doorbell_;
-  WallClockReader wall_clock_;
   io::PacketPort port_;
   io::InterfaceWatch interface_watch_{[this] { keep_interface(); }};
-  io::EtcdWorker etcd_;
-  StopWatch stop_watch_{config_, etcd_};
-  RestartWatch restart_watch_{config_, etcd_};
+  RestartWatch restart_watch_{config_, etcd()};
   KeptRecord kept_record_{kept_record_file(config_)};
   bool keeps_records_ = config_.fleet.copy_socket.empty();
   MemoryWatch memory_;
-  Guests guests_{config_, doorbell_};
+  Guests guests_{config_, doorbell()};
   // Outlives any one guest, so a replica that rejoins is sent only what has changed since.
   // It is mapped at once, so a machine that refuses the addresses does so before it holds a state.
   dirty::Mapping shadow_{guest::kImageBytes};
@@ -225,7 +203,6 @@ class RealEnvironment final : public replica::Environment {
   bool has_fallen_back_ = false;          // on the placeholder, so the service had started
   std::unique_ptr<Preloader> preloader_;  // only while there is no image
   Link link_;                             // after the image, which its thread uses
-  Upkeep upkeep_;                         // and after the link
 };
 
 }  // namespace abreast::daemon

@@ -1,0 +1,106 @@
+#include "daemon/loop/seat_environment.h"
+
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "daemon/loop/arbiter.h"
+
+namespace abreast::daemon {
+
+// A seat says everything again and again, so what would only queue is dropped.
+constexpr size_t kMaxUnsentToSeatBytes = 64 << 10;
+
+SeatEnvironment::SeatEnvironment(const config::Config& config, const io::EtcdAccess& access)
+    : config_(config),
+      etcd_(access, config.arbiter.timeout, &doorbell_),
+      broker_(config.link, &doorbell_, config.fleet.copy_socket.empty()),
+      seat_lines_(broker_, io::Lane::kMessages,
+                  {.on_message = [this](auto, const auto&,
+                                        Bytes message) { hearer_->on_seat_message(message); }}),
+      upkeep_(config, access,
+              {.link = [this](io::TlsContext context) { broker_.take_up(std::move(context)); },
+               .etcd = [this](io::EtcdAccess renewed) { etcd_.take_up(std::move(renewed)); },
+               .is_locked_out = [this] { return etcd_.is_locked_out(); }}) {
+  if (broker_.warning()) spdlog::warn(*broker_.warning());
+}
+
+void SeatEnvironment::deliver_seat_messages(bool readable, replica::Node& node) {
+  hearer_ = &node;
+  seat_lines_.read(readable);
+}
+
+void SeatEnvironment::set_seat_addresses(const std::vector<std::string>& addresses) {
+  seats_.clear();
+  for (const std::string& text : addresses) {
+    if (const auto address = config::SocketAddress::parse(text)) seats_.push_back(*address);
+  }
+  seat_lines_.keep_dialled(seats_);
+}
+
+void SeatEnvironment::send_to_seat(const std::string& address, Bytes message) {
+  const auto seat = config::SocketAddress::parse(address);
+  const auto line = seat ? seat_lines_.line_to(*seat) : std::nullopt;
+  if (line && seat_lines_.unsent_bytes(*line) < kMaxUnsentToSeatBytes)
+    seat_lines_.send(*line, {message});
+}
+
+void SeatEnvironment::ask_machine(uint64_t id, const std::string& address) {
+  broker_.ask(config::SocketAddress::parse(address).value_or(config::SocketAddress{}), id);
+}
+
+std::optional<std::pair<uint64_t, io::EtcdReply>> SeatEnvironment::take_arbiters_reply(
+    replica::Node& node) {
+  while (auto reply = etcd_.poll()) {
+    const std::string& cluster = reply->second.cluster;
+    const bool is_another = !cluster.empty() && cluster != etcd_cluster_ &&
+                            !std::exchange(etcd_cluster_, cluster).empty();
+    if (is_another || reply->second.is_restored.value_or(false)) node.on_arbiter_replaced();
+    if (!stop_watch_.on_reply(reply->first, reply->second, node.record(), Clock::now()))
+      return reply;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> SeatEnvironment::advice(const replica::Node& node) const {
+  std::vector<std::string> advice = upkeep_.advice();
+  if (!node.arbiter_trouble().empty()) advice.push_back(node.arbiter_trouble());
+  if (const std::string_view hidden = etcd_.shortcoming(); !hidden.empty())
+    advice.emplace_back(hidden);
+  for (const config::SocketAddress& seat : seats_) {
+    if (const std::string trouble = seat_lines_.trouble_with(seat); !trouble.empty())
+      advice.push_back(fmt::format("The seat at {} can't be called: {}.", seat.text(), trouble));
+  }
+  return advice;
+}
+
+// An order to stop or restart lets touches pass. They tell how far the disks have come, and a
+// recovery that missed that would take etcd to have forgotten something.
+void SeatEnvironment::ask_arbiter(const replica::ArbiterRequest& request) {
+  io::EtcdRequest asked = to_etcd(config_, request);
+  const bool is_touch =
+      request.kind == replica::ArbiterRequest::Kind::kSwap && request.next == request.expected;
+  if (!is_touch && !asked.only_reads() &&
+      (holds_back(request.id, asked) || stop_watch_.is_stopping()))
+    return;
+  etcd_.submit(request.id, std::move(asked));
+}
+
+void SeatEnvironment::random_bytes(MutableBytes out) {
+  ABREAST_CHECK(RAND_bytes(out.data(), static_cast<int>(out.size())) == 1);
+}
+
+uint32_t SeatEnvironment::keyed_hash(const replica::Secret& secret, uint64_t value) {
+  struct {
+    replica::Secret secret;
+    uint64_t value;
+  } input{secret, value};
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest;
+  SHA256(bytes_of(input).data(), sizeof input, digest.data());
+  return Reader(digest).take<uint32_t>().value_or(0);
+}
+
+void SeatEnvironment::log(const std::string& sentence) { spdlog::info(sentence); }
+
+}  // namespace abreast::daemon
