@@ -19,6 +19,7 @@ abreast_library(net
     link/link_passes.cc
     link/link_reception.cc
     link/seat_lines.cc
+    link/tail_lines.cc
     link/tls_cipher.cc
     link/tls_context.cc
     link/tls_stream.cc

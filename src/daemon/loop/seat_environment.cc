@@ -17,8 +17,7 @@ SeatEnvironment::SeatEnvironment(const config::Config& config, const io::EtcdAcc
       etcd_(access, config.arbiter.timeout, &doorbell_),
       broker_(config.link, &doorbell_, config.fleet.copy_socket.empty()),
       seat_lines_(broker_, io::Lane::kMessages,
-                  {.on_message = [this](auto, const auto&,
-                                        Bytes message) { hearer_->on_seat_message(message); }}),
+                  [this](const auto&, Bytes message) { hearer_->on_seat_message(message); }),
       upkeep_(config, access,
               {.link = [this](io::TlsContext context) { broker_.take_up(std::move(context)); },
                .etcd = [this](io::EtcdAccess renewed) { etcd_.take_up(std::move(renewed)); },
@@ -40,10 +39,8 @@ void SeatEnvironment::set_seat_addresses(const std::vector<std::string>& address
 }
 
 void SeatEnvironment::send_to_seat(const std::string& address, Bytes message) {
-  const auto seat = config::SocketAddress::parse(address);
-  const auto line = seat ? seat_lines_.line_to(*seat) : std::nullopt;
-  if (line && seat_lines_.unsent_bytes(*line) < kMaxUnsentToSeatBytes)
-    seat_lines_.send(*line, {message});
+  if (const auto seat = config::SocketAddress::parse(address))
+    seat_lines_.send(*seat, message, kMaxUnsentToSeatBytes);
 }
 
 void SeatEnvironment::ask_machine(uint64_t id, const std::string& address) {

@@ -33,13 +33,6 @@ void SeatLines::keep_dialled(const std::vector<config::SocketAddress>& seats) {
   wanted_ = std::move(wanted);
 }
 
-std::optional<SeatLines::LineId> SeatLines::line_to(const config::SocketAddress& seat) const {
-  const auto found = std::ranges::find_if(lines_, [&](const Line& line) {
-    return line.seat == seat && !line.is_ending && !line.stream.broken();
-  });
-  return found == lines_.end() ? std::nullopt : std::optional(found->id);
-}
-
 bool SeatLines::has_sound_line(const config::SocketAddress& seat) const {
   return std::ranges::any_of(lines_, [&](const Line& line) {
     return line.seat == seat && !line.is_ending && !line.is_stalled;
@@ -51,19 +44,13 @@ std::string SeatLines::trouble_with(const config::SocketAddress& seat) const {
   return wanted == wanted_.end() || has_sound_line(seat) ? "" : wanted->failure;
 }
 
-void SeatLines::send(LineId id, std::initializer_list<Bytes> message) {
-  const auto line = std::ranges::find(lines_, id, &Line::id);
-  if (line != lines_.end() && !line->is_ending) line->stream.send(message);
-}
-
-size_t SeatLines::unsent_bytes(LineId id) const {
-  const auto line = std::ranges::find(lines_, id, &Line::id);
-  return line == lines_.end() ? 0 : line->stream.unsent_bytes();
-}
-
-void SeatLines::end(LineId id) {
-  const auto line = std::ranges::find(lines_, id, &Line::id);
-  if (line != lines_.end()) line->is_ending = true;
+// The oldest line is used, so that one which the other seat has dialled later breaks no order.
+void SeatLines::send(const config::SocketAddress& seat, Bytes message, size_t most_unsent_bytes) {
+  const auto used = std::ranges::find_if(lines_, [&](const Line& line) {
+    return line.seat == seat && !line.is_ending && !line.stream.broken();
+  });
+  if (used != lines_.end() && used->stream.unsent_bytes() <= most_unsent_bytes)
+    used->stream.send({message});
 }
 
 void SeatLines::take_call(SeatCall call) {
@@ -75,22 +62,15 @@ void SeatLines::take_call(SeatCall call) {
     line.is_ending |= line.seat == call.seat && line.was_dialled_here == call.was_dialled_here;
   if (wanted == wanted_.end() && lines_.size() >= kMaxLines) return;
   if (lane_ == Lane::kMessages) give_priority(call.stream->fd());
-  watch(lines_.emplace_back(
-      Line{++last_id_, call.seat, call.was_dialled_here, std::move(*call.stream)}));
+  watch(lines_.emplace_back(Line{call.seat, call.was_dialled_here, std::move(*call.stream)}),
+        EPOLL_CTL_ADD);
   look_at_ = {};
 }
 
 // A line that can't be watched is of no use.
-void SeatLines::watch(Line& line) {
-  const uint32_t events = (line.is_held_back ? 0 : uint32_t{EPOLLIN}) |
-                          (line.stream.wants_write() ? uint32_t{EPOLLOUT} : 0);
-  if (events == line.watched) return;
-  epoll_event event{.events = events};
-  const int operation = events == 0         ? EPOLL_CTL_DEL
-                        : line.watched == 0 ? EPOLL_CTL_ADD
-                                            : EPOLL_CTL_MOD;
+void SeatLines::watch(Line& line, int operation) {
+  epoll_event event{.events = EPOLLIN | (line.awaits_room ? uint32_t{EPOLLOUT} : 0)};
   line.is_ending |= epoll_ctl(fd(), operation, line.stream.fd(), &event) != 0;
-  line.watched = events;
 }
 
 void SeatLines::read(bool readable) {
@@ -103,14 +83,12 @@ void SeatLines::read(bool readable) {
 
 void SeatLines::read_line(Line& line) {
   for (size_t count = 0; count < kMaxMessagesAtOnce; ++count) {
-    line.is_held_back = !listener_.has_room(line.id);
-    if (line.is_held_back || line.is_ending) return;
     const std::optional<Bytes> message = line.stream.receive();
     if (!message) {
-      line.is_ending = line.stream.broken();
+      line.is_ending |= line.stream.broken();
       return;
     }
-    listener_.on_message(line.id, line.seat, *message);
+    listener_(line.seat, *message);
   }
   has_more_ = true;
 }
@@ -132,21 +110,14 @@ Time SeatLines::flush(Time now) {
     look_at_ = now + kLookEvery;
     look_after_lines();
   }
-  for (auto line = lines_.begin(); line != lines_.end();) {
-    line->stream.flush(kMaxFlushBytes);
-    // What came before it broke is still delivered.
-    has_more_ |= (line->is_held_back || line->stream.broken()) && listener_.has_room(line->id);
-    watch(*line);
-    if (!line->is_ending) {
-      ++line;
-      continue;
-    }
-    const LineId id = line->id;
-    epoll_ctl(fd(), EPOLL_CTL_DEL, line->stream.fd(), nullptr);
-    line = lines_.erase(line);
-    listener_.on_end(id);
-    has_more_ = true;  // the listener may have sent something
-  }
+  lines_ended_ += std::erase_if(lines_, [&](Line& line) {
+    line.stream.flush(kMaxFlushBytes);
+    has_more_ |= line.stream.broken();  // what came before it broke is still delivered
+    const bool awaits_room = line.stream.wants_write();
+    if (std::exchange(line.awaits_room, awaits_room) != awaits_room) watch(line, EPOLL_CTL_MOD);
+    if (line.is_ending) watch(line, EPOLL_CTL_DEL);
+    return line.is_ending;
+  });
   return lines_.empty() && wanted_.empty() ? Time::max() : look_at_;
 }
 

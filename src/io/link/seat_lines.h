@@ -16,17 +16,8 @@ namespace abreast::io {
 // For one thread, which it never blocks.
 class SeatLines {
  public:
-  // Each has its own, for good. A line delivers its messages in order and with no gap, until it
-  // ends. There is no order between lines.
-  using LineId = uint64_t;
-
-  struct Listener {
-    // The message is valid during the call. Either may call anything but read() and flush().
-    std::function<void(LineId, const config::SocketAddress& seat, Bytes)> on_message;
-    std::function<void(LineId)> on_end = [](LineId) {};
-    // While this is false, a line is not read, and so its sender is held back.
-    std::function<bool(LineId)> has_room = [](LineId) { return true; };
-  };
+  // The message is valid during the call, which may do anything but read() and flush().
+  using Listener = std::function<void(const config::SocketAddress& seat, Bytes message)>;
 
   // Lines from seats that it doesn't dial, such as a newcomer, count against this too.
   static constexpr size_t kMaxLines = 64;
@@ -36,15 +27,13 @@ class SeatLines {
 
   void keep_dialled(const std::vector<config::SocketAddress>& seats);
 
-  // It stays the same until it ends.
-  std::optional<LineId> line_to(const config::SocketAddress& seat) const;
   // Why the last dial failed, as a phrase. Empty if it has a line that has not stalled.
   std::string trouble_with(const config::SocketAddress& seat) const;
 
-  // These take a line that has ended for one that drops all.
-  void send(LineId id, std::initializer_list<Bytes> message);
-  size_t unsent_bytes(LineId id) const;
-  void end(LineId id);  // the listener hears of it from the next flush()
+  // Messages keep their order, with no gap, for as long as one line lasts. One is dropped if there
+  // is no line, or if over `most_unsent_bytes` are waiting.
+  void send(const config::SocketAddress& seat, Bytes message, size_t most_unsent_bytes = SIZE_MAX);
+  uint64_t lines_ended() const { return lines_ended_; }
 
   // Poll it for POLLIN, but don't sleep while there is more.
   int fd() const { return epoll_.get(); }
@@ -55,14 +44,12 @@ class SeatLines {
 
  private:
   struct Line {
-    LineId id;
     config::SocketAddress seat;
     bool was_dialled_here;
     TlsStream stream;
     bool is_stalled = false;
     bool is_ending = false;
-    bool is_held_back = false;
-    uint32_t watched = 0;  // epoll's events
+    bool awaits_room = false;
   };
   struct Wanted {
     config::SocketAddress seat;
@@ -74,7 +61,7 @@ class SeatLines {
   void read_line(Line& line);
   void look_after_lines();
   bool has_sound_line(const config::SocketAddress& seat) const;
-  void watch(Line& line);
+  void watch(Line& line, int operation);
 
   LinkBroker& broker_;
   const Lane lane_;
@@ -82,7 +69,7 @@ class SeatLines {
   const Descriptor epoll_;
   std::list<Line> lines_;  // the oldest first
   std::vector<Wanted> wanted_;
-  LineId last_id_ = 0;
+  uint64_t lines_ended_ = 0;
   Time look_at_{};
   bool has_more_ = false;
 };

@@ -2,28 +2,24 @@
 
 #include <gmock/gmock.h>
 
+#include "io/link/tail_lines.h"
 #include "io/socket/test_network.h"
 
 namespace abreast::io {
 namespace {
 
-using testing::ElementsAre;
 using testing::HasSubstr;
 
 struct Seat {
-  explicit Seat(const config::Link& link, Lane lane = Lane::kMessages)
+  explicit Seat(const config::Link& link)
       : broker(link, nullptr),
-        lines(broker, lane,
-              {.on_message =
-                   [this](SeatLines::LineId, const config::SocketAddress& seat, Bytes message) {
-                     heard_from = seat;
-                     heard.push_back(as_text(message));
-                   },
-               .on_end = [this](SeatLines::LineId id) { ended.push_back(id); },
-               .has_room = [this](SeatLines::LineId) { return has_room; }}) {}
+        lines(broker, Lane::kMessages, [this](const config::SocketAddress& seat, Bytes message) {
+          heard_from = seat;
+          heard.push_back(as_text(message));
+        }) {}
 
   void turn() {
-    lines.read(is_ready(lines.fd(), POLLIN));
+    if (reads) lines.read(is_ready(lines.fd(), POLLIN));
     lines.flush(Clock::now());
   }
 
@@ -32,8 +28,7 @@ struct Seat {
   config::SocketAddress address = broker.address();
   config::SocketAddress heard_from;
   std::vector<std::string> heard;
-  std::vector<SeatLines::LineId> ended;
-  bool has_room = true;
+  bool reads = true;
 };
 
 class Seats : public testing::Test {
@@ -53,16 +48,15 @@ class Seats : public testing::Test {
     until([end = Clock::now() + time] { return Clock::now() >= end; });
   }
 
-  SeatLines::LineId line(Seat& from, const Seat& to) {
-    return *until([&] { return from.lines.line_to(to.address); });
-  }
-
   // Says it again and again, as a seat does, until it has arrived.
   void tell(Seat& from, Seat& to, const std::string& text) {
     until([&] {
-      from.lines.send(from.lines.line_to(to.address).value_or(0), {text_bytes(text)});
+      from.lines.send(to.address, text_bytes(text));
       return std::ranges::count(to.heard, text) > 0;
     });
+    from.lines.send(to.address, text_bytes("over"));
+    until([&] { return to.heard.back() == "over"; });
+    to.heard.clear();
   }
 
   TestAuthority authority_;
@@ -73,38 +67,32 @@ class Seats : public testing::Test {
 
 TEST_F(Seats, ASeatThatDialsNobodyAnswersOnTheLineThatCame) {
   a_.lines.keep_dialled({b_->address});
-  a_.lines.send(line(a_, *b_), {text_bytes("ask")});
-  until([&] { return !b_->heard.empty(); });
+  tell(a_, *b_, "ask");
   EXPECT_EQ(b_->heard_from, a_.address);
-  b_->lines.send(line(*b_, a_), {text_bytes("answer")});
-  until([&] { return !a_.heard.empty(); });
-  EXPECT_THAT(a_.heard, ElementsAre("answer"));
+  tell(*b_, a_, "answer");
   EXPECT_EQ(a_.heard_from, b_->address);
 }
 
 TEST_F(Seats, TwoThatDialEachOtherKeepTheirOrderAndTheirLines) {
   a_.lines.keep_dialled({b_->address});
   b_->lines.keep_dialled({a_.address});
-  const SeatLines::LineId first = line(a_, *b_);
+  tell(a_, *b_, "first");
   std::vector<std::string> sent;
   until([&] {
-    a_.lines.send(*a_.lines.line_to(b_->address),
-                  {text_bytes(sent.emplace_back(std::to_string(sent.size())))});
+    a_.lines.send(b_->address, text_bytes(sent.emplace_back(std::to_string(sent.size()))));
     return sent.size() == 300;
   });
   until([&] { return b_->heard.size() == sent.size(); });
   EXPECT_EQ(b_->heard, sent);
-  EXPECT_EQ(a_.lines.line_to(b_->address), first);
-  EXPECT_TRUE(a_.ended.empty() && b_->ended.empty());
+  EXPECT_EQ(a_.lines.lines_ended() + b_->lines.lines_ended(), 0U);
 }
 
 TEST_F(Seats, ASeatThatComesBackIsDialledAgain) {
   of_b_.address = b_->address;
   a_.lines.keep_dialled({b_->address});
-  const SeatLines::LineId first = line(a_, *b_);
+  tell(a_, *b_, "first");
   b_.reset();
   until([&] { return a_.lines.trouble_with(of_b_.address) == "Connection refused"; });
-  EXPECT_THAT(a_.ended, ElementsAre(first));
   b_.emplace(of_b_);
   tell(a_, *b_, "again");
   EXPECT_EQ(a_.lines.trouble_with(b_->address), "");
@@ -112,7 +100,7 @@ TEST_F(Seats, ASeatThatComesBackIsDialledAgain) {
 
 TEST_F(Seats, ALineThatThePathHasForgottenIsReplaced) {
   a_.lines.keep_dialled({b_->address});
-  const SeatLines::LineId first = line(a_, *b_);
+  tell(a_, *b_, "first");
   // Only that connection's packets are lost.
   shell(
       fmt::format("port=$(ss -Htn dport = {} | awk '{{sub(/.*:/, \"\", $4); print $4}}') && "
@@ -120,59 +108,64 @@ TEST_F(Seats, ALineThatThePathHasForgottenIsReplaced) {
                   "tcp sport $port drop; }}; }}\"",
                   b_->address.port));
   tell(a_, *b_, "by another");
-  EXPECT_THAT(a_.ended, ElementsAre(first));
+  EXPECT_EQ(a_.lines.lines_ended(), 1U);
   shell("nft delete table ip forgetful");
 }
 
-TEST_F(Seats, ASeatThatReadsNothingHoldsItsSenderBackAndKeepsItsLine) {
+TEST_F(Seats, ASeatThatIsBusyKeepsItsLineAndOnlySoMuchWaitsForIt) {
   a_.lines.keep_dialled({b_->address});
-  const SeatLines::LineId id = line(a_, *b_);
-  b_->has_room = false;
-  constexpr size_t kMessages = 32;
+  tell(a_, *b_, "first");
+  b_->reads = false;
   const std::string frame(1 << 20, 'x');
-  for (size_t count = 0; count < kMessages; ++count) a_.lines.send(id, {text_bytes(frame)});
+  for (size_t count = 0; count < 32; ++count) a_.lines.send(b_->address, text_bytes(frame));
   pass_time(1s);
-  EXPECT_GT(a_.lines.unsent_bytes(id), 0U);
-  EXPECT_TRUE(b_->heard.empty());
-  EXPECT_FALSE(b_->lines.has_more() || is_ready(b_->lines.fd(), POLLIN));
+  a_.lines.send(b_->address, text_bytes("dropped"), 1 << 16);
+  a_.lines.send(b_->address, text_bytes("last"));
 
-  b_->has_room = true;
-  until([&] { return b_->heard.size() == kMessages; });
-  EXPECT_TRUE(a_.ended.empty());
+  b_->reads = true;
+  until([&] { return !b_->heard.empty() && b_->heard.back() == "last"; });
+  EXPECT_EQ(b_->heard.size(), 33U);
+  EXPECT_EQ(a_.lines.lines_ended(), 0U);
 }
 
-TEST_F(Seats, WhatWasSentBeforeALineEndedIsStillDelivered) {
+TEST_F(Seats, WhatASeatSentBeforeItEndedIsStillDelivered) {
   a_.lines.keep_dialled({b_->address});
-  const SeatLines::LineId id = line(a_, *b_);
-  for (int count = 0; count < 200; ++count) a_.lines.send(id, {text_bytes("word")});
-  a_.lines.end(id);
-  until([&] { return !b_->ended.empty(); });
-  EXPECT_EQ(b_->heard.size(), 200U);
+  tell(a_, *b_, "first");
+  for (int count = 0; count < 200; ++count) b_->lines.send(a_.address, text_bytes("word"));
+  b_->lines.flush(Clock::now());
+  b_.reset();
+  until([&] { return a_.lines.lines_ended() == 1; });
+  EXPECT_EQ(a_.heard.size(), 200U);
 }
 
-TEST_F(Seats, EachLaneHasLinesOfItsOwn) {
-  bool was_heard = false;
-  SeatLines tails_of_a(a_.broker, Lane::kTails, {});
-  SeatLines tails_of_b(b_->broker, Lane::kTails,
-                       {.on_message = [&](auto, const auto&, Bytes) { was_heard = true; }});
-  tails_of_a.keep_dialled({b_->address});
-  until([&] {
-    tails_of_a.send(tails_of_a.line_to(b_->address).value_or(0), {text_bytes("frame")});
-    for (SeatLines* lines : {&tails_of_a, &tails_of_b}) {
-      lines->read(true);
-      lines->flush(Clock::now());
-    }
-    return was_heard;
-  });
-  EXPECT_FALSE(a_.lines.line_to(b_->address) || b_->lines.line_to(a_.address));
-}
-
-TEST_F(Seats, ASeatOfAnotherAuthorityGetsNoLineAndIsToldWhy) {
+TEST_F(Seats, ASeatOfAnotherAuthorityIsNotHeardAndIsToldWhy) {
   b_.emplace(TestAuthority().issue("b"));
   b_->lines.keep_dialled({a_.address});
-  until([&] { return !b_->lines.trouble_with(a_.address).empty(); });
+  until([&] {
+    b_->lines.send(a_.address, text_bytes("word"));
+    return !b_->lines.trouble_with(a_.address).empty();
+  });
   EXPECT_THAT(b_->lines.trouble_with(a_.address), HasSubstr("certificate was refused"));
-  EXPECT_FALSE(a_.lines.line_to(b_->address));
+  EXPECT_TRUE(a_.heard.empty());
+}
+
+TEST_F(Seats, TailsGoBothWaysByLinesOfTheirOwnWhileTheMainLoopsStandStill) {
+  const Buffer frame(kMaxMessageBytes, 'x');
+  Mailbox<std::pair<std::string, Buffer>> back(1);
+  TailLines of_a(a_.broker);
+  of_a.start([&](const std::string& from, Buffer bytes) { back.post({from, std::move(bytes)}); });
+  TailLines of_b(b_->broker);
+  of_b.start([&](const std::string& from, Buffer bytes) { of_b.send(from, std::move(bytes)); });
+  of_a.keep_dialled({b_->address});
+  const auto echo = eventually([&] {
+    of_a.send(b_->address.text(), frame);
+    std::this_thread::sleep_for(50ms);
+    return back.take();
+  });
+  EXPECT_EQ(echo->first, b_->address.text());
+  EXPECT_TRUE(echo->second == frame);
+  pass_time(10ms);
+  EXPECT_TRUE(a_.heard.empty() && b_->heard.empty());
 }
 
 }  // namespace
