@@ -31,6 +31,7 @@ inline constexpr size_t kLeastPathMtu = 626;  // leaves the 576 bytes that every
 
 using guest::Inject;
 using replica::Mode;
+enum class MachineRole { kReplica, kKeeper };
 enum class Reaction { kServe, kPause };
 enum class OverloadReaction { kSlow, kAlone };
 enum class Processor { kPortable, kNative };
@@ -43,6 +44,7 @@ struct Machine {
   std::string text;  // of that
   std::string name;
   std::string host;  // empty if it is not known
+  MachineRole role = MachineRole::kReplica;
   Path admin_socket;
   Duration spin = 200us;
   bool warm_spare = true;
@@ -138,6 +140,7 @@ struct Overlay {
 
 struct Link {
   SocketAddress address;
+  std::optional<SocketAddress> keeper;  // its `address`, if the third seat is a keeper
   // Gathering for 500 us took p99 from 95 ms to 13, on a network that was short of packets. No
   // fixed time is set by default, since the round trip gives a good one, and a gain over that was
   // not measured. Set it on a short link that is still short of packets. journal/gathering-input.md
@@ -218,8 +221,7 @@ struct Checkpoint {
   bool verify = false;
 };
 
-// config/storage_key.h fetches the key. At most one of its three sources is set, and exactly one
-// unless the mode is kNone.
+// config/storage_key.h fetches the key. At most one of its three sources is set: see needs_key().
 struct Storage {
   // `checkpoint` makes every answer outlast a power cut. It is off in a file that names no key,
   // since card data may reach a disk only encrypted. `abreast init` makes a key, and turns it on.
@@ -231,6 +233,9 @@ struct Storage {
   // journal/the-input-log.md
   StorageMode mode = StorageMode::kNone;
   Path folder;  // by default `store`, in state_folder()
+  // The most that this machine keeps of others' commits, on that disk or else in memory. By default
+  // it is half of either, which leaves room for an etcd on the same machine.
+  std::optional<size_t> keeper_mib;
   Duration checkpoint_every = replica::kDefaultSaveBesideLogEvery;  // while the log is used
   // This gains the log's latency for a server that loads or makes code, as by dlopen or a JIT. It
   // is off, since that code may use RDRAND unseen: a replay may then need very many tries, and the
@@ -292,6 +297,9 @@ struct Config {
   guest::LimitSettings limits = guest::kUsualLimits;  // their keys are in guest/limits.h
 
   bool in_fleet() const { return !fleet.name.empty(); }
+  bool is_keeper() const { return machine.role == MachineRole::kKeeper; }
+  // A replica seals what it sends to a keeper, with storage or without. A keeper can't open that.
+  bool needs_key() const { return !is_keeper() && service.mode != Mode::kSolo; }
 };
 
 // The text of a file, and where it is.

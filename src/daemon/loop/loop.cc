@@ -15,6 +15,7 @@
 #include "daemon/loop/settings.h"
 #include "daemon/loop/stop_signal.h"
 #include "daemon/loop/stray_signals.h"
+#include "daemon/loop/watchdog.h"
 #include "daemon/loop/work_meter.h"
 #include "io/launch/polling_governor.h"
 #include "io/launch/program.h"
@@ -35,7 +36,6 @@ constexpr const char* kGuestAwaitsMemory =
     "The server stands still, since this machine has no memory left to hold it twice. Free some, "
     "or restart the service on larger machines.";
 constexpr Duration kLookAtMemoryEvery = 5ms;
-constexpr Duration kStuckAfter = 2s;
 
 }  // namespace
 
@@ -141,7 +141,7 @@ void Loop::note_turn(Time now) {
   turned_at_.store(now, std::memory_order_release);
 }
 
-bool Loop::is_stuck() const { return Clock::now() > turned_at_.load() + kStuckAfter; }
+bool Loop::is_stuck() const { return Clock::now() > turned_at_.load() + kLoopIsStuckAfter; }
 
 // An arbiter that has been wiped or rolled back leaves out the very replica that has the state.
 bool Loop::is_left_out() const {

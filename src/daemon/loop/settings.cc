@@ -42,6 +42,7 @@ replica::Settings replica_settings(const config::Config& config) {
       .name = config.machine.name,
       .host = config.machine.host,
       .link_address = config.link.address.text(),
+      .runs_guest = !config.is_keeper(),
       .service_address = service.address,
       .mac = own_mac(config),
       .shared_mac = shared_mac(config),
@@ -73,6 +74,8 @@ replica::Settings replica_settings(const config::Config& config) {
       .max_frames_per_s = service.max_frames_per_s,
       .lag_limit = config.timing.lag_limit,
       .hold_limit = config.timing.hold_limit};
+  if (config.link.keeper && !config.is_keeper())
+    settings.seat_addresses.push_back(config.link.keeper->text());
   if (settings.subnet) settings.local_subnets.push_back(*settings.subnet);
   // A pair that pauses without the arbiter needs its word before the last has run out.
   settings.touch_interval = settings.pause_without_arbiter
