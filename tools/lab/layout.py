@@ -11,6 +11,7 @@ NAMESPACES = "/run/netns"
 MACHINE_NAMES = "abcdefghijklmnopqrstuvwxyz"
 # A fleet's machines are m1, m2 and so on. These are as many as the networks have addresses for.
 MOST_PAIRS, MOST_FLEET_MACHINES = 64, 154
+KEEPER = "k"
 MEMBERS = ("etcd1", "etcd2", "etcd3")
 
 PAIRED_MODES = ("lockstep", "periodic")

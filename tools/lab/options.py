@@ -44,6 +44,7 @@ def parse_options(arguments):
     add("--cores", type=int, default=1, metavar="N", help="for each guest's threads")
     add("--pairs", type=_number(int, MOST_PAIRS), default=0, metavar="N", help="makes it a fleet")
     add("--spares", type=_number(int, MOST_FLEET_MACHINES), default=0, metavar="N")
+    add("--no-keeper", action="store_true", help="only two seats, as a build from before keepers has")
     add("--link-rtt", type=_number(float, 10_000), default=0, metavar="MS")
     add("--link-mbit", type=_number(float, 1_000_000), default=0, metavar="N")
     add("--machine-pps", type=_number(int, 100_000_000), default=0, metavar="N")

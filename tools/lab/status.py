@@ -13,10 +13,10 @@ ANSWER_TIMEOUT_S = 0.5
 COUNTERS = ("checkpoints_total", "miscompares_total", "connections_tracked", "held_bytes")
 
 
-def ask_machines(state, enough=lambda answers: False):
+def ask_machines(state, enough=lambda answers: False, keepers_too=False):
     """Each machine's own status, or None. Asks all at once, until it has `enough`."""
-    answers = dict.fromkeys(state.machines)
-    running = [machine for machine in state.machines if state.nodes[machine].is_running()]
+    answers = dict.fromkeys(state.hosts if keepers_too else state.machines)
+    running = [machine for machine in answers if state.nodes[machine].is_running()]
     if state.mode in BARE_MODES:
         return answers | {machine: _bare_server_status(state, machine) for machine in running}
 
@@ -113,7 +113,8 @@ def of_service(answers, service):
 
 
 def lab_status(state):
-    answers = ask_machines(state)
+    answers = ask_machines(state, keepers_too=True)
+    keepers = {name: answers.pop(name) for name in state.keepers}
     pairs = {
         service: _pair_status(state, of_service(answers, service), address)
         for service, address in state.services.items()
@@ -122,7 +123,8 @@ def lab_status(state):
         status = _fleet_status(pairs, answers)
     else:
         status = _pair_status(state, answers, SERVICE_ADDRESS)
-    return status | {"client_addresses": CLIENT_ADDRESSES, "mode": state.mode, "machines": answers}
+    status["protected"] &= all(keepers.values())
+    return status | {"client_addresses": CLIENT_ADDRESSES, "mode": state.mode, "machines": answers, "keepers": keepers}
 
 
 def _fleet_status(pairs, answers):
