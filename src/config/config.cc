@@ -51,11 +51,12 @@ void read_keys(Document& file, Config& config) {
   file.optional("fleet.claim_timeout_ms").duration(fleet.claim_timeout, 1000ms, 600'000ms);
   if (in_fleet) arbiter.touch_interval = kTouchIntervalInFleet;
 
-  const bool runs_guest = !config.is_keeper() && (!in_fleet || !service.name.empty());
+  const bool has_service = !in_fleet || !service.name.empty();
+  const bool runs_guest = has_service && !config.is_keeper();
   Key name = file.required_if(!in_fleet, "service.name");
   name.must(!in_fleet || !name.present(), "be left out in a fleet, where its file names a service");
   name.name(service.name, kMaxNameBytes);
-  file.required_if(runs_guest, "service.address").address(service.address);
+  file.required_if(has_service, "service.address").address(service.address);
   file.required_if(runs_guest, "service.interface").text(service.interface, IFNAMSIZ - 1);
   file.optional("service.gateway").address(service.gateway);
   file.optional("service.routes").routes(service.routes);

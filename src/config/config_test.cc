@@ -68,15 +68,15 @@ TEST(Config, ResolvesPathsAndFillsInDefaults) {
   EXPECT_TRUE(config.debug.capture.empty());
 }
 
-TEST(Config, AKeeperNeedsNoServerNoServiceAddressAndNoKey) {
+TEST(Config, AKeeperNeedsNoServerNoInterfaceAndNoKey) {
   std::string text = changed("[service]", "role = 'keeper'\n[service]");
-  text.erase(text.find("address"), text.find("[link]") - text.find("address"));
+  text.erase(text.find("interface"), text.find("[link]") - text.find("interface"));
   text.replace(text.find("[guest]"), std::string::npos, "[storage]\nmode = 'checkpoint'\n");
   const Config config = parse_config({text + "keeper_mib = 100", "/etc/k.toml"});
   EXPECT_TRUE(config.is_keeper() && config.storage.is_on() && !config.needs_key());
   EXPECT_EQ(config.storage.keeper_mib, 100U);
   EXPECT_THAT(mistake_in(text.replace(text.find("'keeper'"), 8, "'replica'")),
-              testing::HasSubstr("service.address"));
+              testing::HasSubstr("service.interface"));
 }
 
 TEST(Config, AReplicaIsNotItsOwnKeeper) {

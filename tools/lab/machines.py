@@ -80,7 +80,7 @@ def _keep_only_keepers_keys(settings: dict[str, dict[str, object]]) -> None:
         del settings[section]
     del settings["link"]["keeper"], settings["storage"]["key_file"]
     settings["machine"]["role"] = "keeper"
-    settings["service"] = {"name": SERVICE_NAME}
+    settings["service"] = {"name": SERVICE_NAME, "address": SERVICE_ADDRESS}
 
 
 def _settings(state, options, machine, guest):

@@ -21,20 +21,33 @@ SeatEnvironment::SeatEnvironment(const config::Config& config, const io::EtcdAcc
       upkeep_(config, access,
               {.link = [this](io::TlsContext context) { broker_.take_up(std::move(context)); },
                .etcd = [this](io::EtcdAccess renewed) { etcd_.take_up(std::move(renewed)); },
-               .is_locked_out = [this] { return etcd_.is_locked_out(); }}) {
+               .is_locked_out = [this] { return etcd_.is_locked_out(); },
+               .keeper = [this](auto address) { new_keepers_.post(address); }}) {
   if (broker_.warning()) spdlog::warn(*broker_.warning());
 }
 
 void SeatEnvironment::deliver_seat_messages(bool readable, replica::Node& node) {
+  while (const auto renewed = new_keepers_.take()) {
+    keeper_ = *renewed;
+    dial_seats();
+  }
   hearer_ = &node;
   seat_lines_.read(readable);
 }
 
 void SeatEnvironment::set_seat_addresses(const std::vector<std::string>& addresses) {
+  wanted_by_node_ = addresses;
+  dial_seats();
+}
+
+// A keeper that has been called speaks first, so the node need not know of it beforehand.
+void SeatEnvironment::dial_seats() {
   seats_.clear();
-  for (const std::string& text : addresses) {
+  for (const std::string& text : wanted_by_node_) {
     if (const auto address = config::SocketAddress::parse(text)) seats_.push_back(*address);
   }
+  if (keeper_ && !config_.is_keeper() && std::ranges::count(seats_, *keeper_) == 0)
+    seats_.push_back(*keeper_);
   seat_lines_.keep_dialled(seats_);
 }
 

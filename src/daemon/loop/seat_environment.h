@@ -54,6 +54,8 @@ class SeatEnvironment : public replica::Environment {
  private:
   SeatEnvironment(const config::Config& config, const io::EtcdAccess& access);
 
+  void dial_seats();
+
   const config::Config& config_;
   Doorbell doorbell_;
   WallClockReader wall_clock_;
@@ -63,8 +65,11 @@ class SeatEnvironment : public replica::Environment {
   io::LinkBroker broker_;
   replica::Node* hearer_ = nullptr;  // during deliver_seat_messages()
   io::SeatLines seat_lines_;
-  std::vector<config::SocketAddress> seats_;
-  Upkeep upkeep_;  // after all that it renews
+  std::vector<std::string> wanted_by_node_;
+  std::optional<config::SocketAddress> keeper_ = config_.link.keeper;
+  Mailbox<std::optional<config::SocketAddress>> new_keepers_{SIZE_MAX, &doorbell_};
+  std::vector<config::SocketAddress> seats_;  // all of those
+  Upkeep upkeep_;                             // after all that it renews
 };
 
 }  // namespace abreast::daemon

@@ -40,7 +40,7 @@ std::optional<config::StorageKey> key_in_file(const config::Storage& storage) {
 Upkeep::Upkeep(const config::Config& config, io::EtcdAccess access, Users users)
     : config_(config),
       users_(std::move(users)),
-      storage_key_(key_in_file(config.storage)),
+      storage_key_(config.needs_key() ? key_in_file(config.storage) : std::nullopt),
       latest_(config),
       in_use_{.etcd = std::move(access), .settings = config.machine.text},
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -80,7 +80,9 @@ std::vector<std::string> Upkeep::look(const std::stop_token& stop) {
   };
   // A mistake elsewhere in the machine's file must not keep a renewed certificate out.
   attempt("The earlier settings", [&] {
-    latest_ = config::load_config(config_.machine.file);
+    const config::Config earlier =
+        std::exchange(latest_, config::load_config(config_.machine.file));
+    if (latest_.link.keeper != earlier.link.keeper) users_.keeper(latest_.link.keeper);
     const std::lock_guard lock(mutex_);
     in_use_.settings = latest_.machine.text;
   });

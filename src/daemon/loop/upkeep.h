@@ -1,6 +1,7 @@
-// Takes up renewed certificates, passwords and members of etcd while the process runs, since the
-// last replica can't be restarted for them. It rereads the machine's file, and those that it names,
-// on a thread of its own. What is new is tried first, and the old stays in use until it works.
+// Takes up renewed certificates, passwords, members of etcd and keepers while the process runs,
+// since the last replica can't be restarted for them. It rereads the machine's file, and those that
+// it names, on a thread of its own. What is new is tried first, and the old stays in use until it
+// works.
 #pragma once
 
 #include <condition_variable>
@@ -22,6 +23,7 @@ class Upkeep {
     std::function<void(io::TlsContext)> link;
     std::function<void(io::EtcdAccess)> etcd;
     std::function<bool()> is_locked_out;  // of etcd, by what is in use
+    std::function<void(std::optional<config::SocketAddress>)> keeper = [](auto) {};  // a new one
   };
 
   // `config` must outlive it. `access` is what its user has now.
