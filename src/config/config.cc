@@ -58,6 +58,8 @@ void read_keys(Document& file, Config& config) {
   name.name(service.name, kMaxNameBytes);
   file.required_if(has_service, "service.address").address(service.address);
   file.required_if(runs_guest, "service.interface").text(service.interface, IFNAMSIZ - 1);
+  if (Key keeper = file.optional("service.keeper"); keeper.present())
+    keeper.address(service.keeper.emplace());
   file.optional("service.gateway").address(service.gateway);
   file.optional("service.routes").routes(service.routes);
   file.optional("service.mode").choice(service.mode, {"lockstep", "periodic", "solo"});
@@ -66,7 +68,12 @@ void read_keys(Document& file, Config& config) {
   file.optional("service.max_frames_per_s").number(service.max_frames_per_s, 10'000, 100'000'000);
   file.optional("service.when_alone").choice(service.when_alone, {"serve", "pause"});
   file.optional("service.when_arbiter_lost").choice(service.when_arbiter_lost, {"serve", "pause"});
-  file.optional("service.when_overloaded").choice(service.when_overloaded, {"slow", "alone"});
+  std::string when_overloaded = "slow";
+  file.optional("service.when_overloaded").text(when_overloaded);
+  file.optional("service.when_overloaded")
+      .must(when_overloaded == "slow",
+            "be left out: no answer leaves that only one machine holds, so a server that outruns "
+            "its backup is always slowed");
 
   file.optional("outbound.allow").destinations(outbound.allow);
   file.optional("outbound.name_servers").addresses(outbound.name_servers);
@@ -76,8 +83,6 @@ void read_keys(Document& file, Config& config) {
   file.optional("outbound.subnet").subnet(outbound.subnet);
 
   file.required("link.address").address(link.address);
-  if (Key keeper = file.optional("link.keeper"); keeper.present())
-    keeper.address(link.keeper.emplace());
   if (Key gather = file.optional("link.gather_us"); gather.present()) {
     gather.duration(link.gather.emplace(), 0us, 10'000us);
   }
@@ -185,14 +190,11 @@ void check_service(Document& file, const Config& config) {
 }
 
 void check_keeper(Document& file, const Config& config) {
-  const Key keeper = file.optional("link.keeper");
-  keeper.must(config.is_keeper() || config.link.keeper != config.link.address,
+  const Key keeper = file.optional("service.keeper");
+  keeper.must(config.is_keeper() || config.service.keeper != config.link.address,
               "differ from link.address, since a keeper is a third machine");
   keeper.must(!keeper.present() || config.service.mode != Mode::kSolo,
               "be left out in solo mode, which has one machine");
-  file.optional("machine.role")
-      .must(!config.is_keeper() || !config.in_fleet(),
-            "be \"replica\" in a fleet, whose machines keep for one another");
 }
 
 void check_arbiter(Document& file, const Arbiter& arbiter) {

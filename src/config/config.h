@@ -33,7 +33,6 @@ using guest::Inject;
 using replica::Mode;
 enum class MachineRole { kReplica, kKeeper };
 enum class Reaction { kServe, kPause };
-enum class OverloadReaction { kSlow, kAlone };
 enum class Processor { kPortable, kNative };
 enum class StorageMode { kNone, kCheckpoint, kLog };
 enum class TimingProfile { kDefault, kFast };
@@ -71,6 +70,7 @@ struct Service {
   std::string name;
   wire::Ipv4Address address;
   std::string interface;
+  std::optional<SocketAddress> keeper;  // where it listens, if the third seat is no spare
   // Unset by default, since only the operator knows the clients' router. With one, each replica can
   // prove that it reaches the clients. That gain was not measured. Set it wherever there is a
   // router. journal/protected-means-a-takeover-would-work.md
@@ -109,10 +109,6 @@ struct Service {
   // healthy pair is safe without etcd, whose outages would become the service's. Neither was
   // measured. Turn it on where a rule demands that. journal/the-second-vote.md
   Reaction when_arbiter_lost = Reaction::kServe;
-  // To go alone lets a server that outruns its backup, its link or its tracking run at full speed.
-  // It is off because the state then has one copy for as long as the load lasts. Turn it on where a
-  // slow answer is worse than that risk. journal/load-never-costs-a-copy.md
-  OverloadReaction when_overloaded = OverloadReaction::kSlow;
 };
 
 // Empty by default, so that a server which has been broken into can dial nowhere. `allow` lets it
@@ -140,7 +136,6 @@ struct Overlay {
 
 struct Link {
   SocketAddress address;
-  std::optional<SocketAddress> keeper;  // its `address`, if the third seat is a keeper
   // Gathering for 500 us took p99 from 95 ms to 13, on a network that was short of packets. No
   // fixed time is set by default, since the round trip gives a good one, and a gain over that was
   // not measured. Set it on a short link that is still short of packets. journal/gathering-input.md
@@ -253,6 +248,9 @@ struct Storage {
   Duration wait_for_other_disk = replica::kDefaultWaitForOtherDisk;
 
   bool is_on() const { return mode != StorageMode::kNone; }
+  bool names_key() const {
+    return !key_file.empty() || !key_credential.empty() || !key_command.empty();
+  }
 };
 
 struct Timing {

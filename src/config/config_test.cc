@@ -81,10 +81,10 @@ TEST(Config, AKeeperNeedsNoServerNoInterfaceAndNoKey) {
 
 TEST(Config, AReplicaIsNotItsOwnKeeper) {
   const Config config =
-      parse_config({changed("[link]", "[link]\nkeeper = '198.18.2.1:7400'"), "/etc/a.toml"});
-  EXPECT_EQ(config.link.keeper, SocketAddress::parse("198.18.2.1:7400"));
-  EXPECT_THAT(mistake_in(changed("[link]", "[link]\nkeeper = '198.18.1.1:7400'")),
-              testing::HasSubstr("link.keeper must differ from link.address"));
+      parse_config({changed("[service]", "[service]\nkeeper = '198.18.2.1:7400'"), "/etc/a.toml"});
+  EXPECT_EQ(config.service.keeper, SocketAddress::parse("198.18.2.1:7400"));
+  EXPECT_THAT(mistake_in(changed("[service]", "[service]\nkeeper = '198.18.1.1:7400'")),
+              testing::HasSubstr("service.keeper must differ from link.address"));
 }
 
 TEST(Config, ReadsChoicesAndUnits) {

@@ -11,7 +11,6 @@ from lab.layout import ARBITER, BUILD, CLIENT_ADDRESSES, FRONT, LINK, LINK_PORT,
 from lab.layout import SERVICE_ADDRESS, SERVICE_PORT, address, built
 from lab.state import Node, State
 
-SERVICE_NAME = "lab"
 SERVICES_FOLDER = "services"
 STORAGE_KEY = "storage.key"
 
@@ -76,11 +75,11 @@ def make_certificates(layout, nodes, on_arbiters_network=MEMBERS):
 
 
 def _keep_only_keepers_keys(settings: dict[str, dict[str, object]]) -> None:
-    for section in set(settings) - {"machine", "link", "arbiter", "storage", "timing"}:
+    for section in set(settings) - {"machine", "fleet", "service", "link", "arbiter", "storage", "timing"}:
         del settings[section]
-    del settings["link"]["keeper"], settings["storage"]["key_file"]
+    del settings["storage"]["key_file"]
     settings["machine"]["role"] = "keeper"
-    settings["service"] = {"name": SERVICE_NAME, "address": SERVICE_ADDRESS}
+    settings["service"] = {key: value for key, value in settings["service"].items() if key in ("name", "address")}
 
 
 def _settings(state, options, machine, guest):
@@ -89,7 +88,7 @@ def _settings(state, options, machine, guest):
     settings = {
         "machine": {"name": machine, "admin_socket": layout.admin_socket(machine)},
         "service": {
-            "name": SERVICE_NAME,
+            "name": "lab",
             "address": SERVICE_ADDRESS,
             "interface": FRONT,
             "gateway": CLIENT_ADDRESSES[0],
@@ -111,8 +110,8 @@ def _settings(state, options, machine, guest):
         settings["storage"] = {"mode": options.storage, "folder": os.path.join(layout.state_folder(machine), "store")}
     if options.mode != "solo":
         settings.setdefault("storage", {"mode": "none"})["key_file"] = STORAGE_KEY
-    for keeper in state.keepers:
-        settings["link"]["keeper"] = link_address(state, keeper)
+    for keeper in [] if state.services else state.keepers:
+        settings["service"]["keeper"] = link_address(state, keeper)
     if options.routed:
         routed.configure(settings)
     if options.timing != "default":
@@ -147,8 +146,9 @@ def _write_services(state):
     folder = state.layout.file(SERVICES_FOLDER)
     shutil.rmtree(folder, ignore_errors=True)
     os.mkdir(folder)
-    for name, service_address in state.services.items():
-        write_toml(f"{folder}/{name}.toml", {"service": {"address": service_address}})
+    for port, (name, service_address) in enumerate(state.services.items(), LINK_PORT + 1):
+        service = {"address": service_address} | {"keeper": f"{address(each, ARBITER)}:{port}" for each in state.keepers}
+        write_toml(f"{folder}/{name}.toml", {"service": service})
 
 
 def _write_storage_key(layout):

@@ -16,11 +16,15 @@ KeeperLoop::KeeperLoop(const config::Config& config)
     : config_(config),
       environment_(config),
       node_(environment_, replica_settings(config), Clock::now()),
-      admin_(config.machine.admin_socket, [this](auto command) { return questions_.ask(command); }),
-      web_(admin::serve_web(config.http,
-                            [this](auto command) { return questions_.ask(command); })) {}
+      admin_(config.machine.admin_socket, [this](auto command) { return ask(command); }),
+      web_(admin::serve_web(config.http, [this](auto command) { return ask(command); })) {}
 
-void KeeperLoop::run() {
+void KeeperLoop::leave() {
+  leaves_ = true;
+  environment_.doorbell().ring();
+}
+
+KeeperEnding KeeperLoop::run() {
   const StopSignal stop;
   std::array<pollfd, 2> watched{
       {{environment_.doorbell().fd(), POLLIN}, {environment_.seat_lines().fd(), POLLIN}}};
@@ -32,8 +36,9 @@ void KeeperLoop::run() {
     node_.set_time(now);
     environment_.deliver_seat_messages(seats.revents != 0, node_);
     read_mailboxes();
-    if (stop.received()) node_.leave();
-    if (node_.may_end() || environment_.stop_watch().must_end(now)) return;
+    if (stop.received() || leaves_) node_.leave();
+    if (node_.may_end() || environment_.stop_watch().must_end(now))
+      return environment_.stop_watch().is_stopping() ? KeeperEnding::kStopped : KeeperEnding::kLeft;
     next = std::min(node_.advance(), environment_.stop_watch().advance(now));
     next = std::min(next, environment_.flush_seat_messages(now));
     turned_at_ = now;

@@ -9,19 +9,21 @@
 
 namespace abreast::daemon {
 
+enum class KeeperEnding { kLeft, kStopped };  // the second is for `abreast stop`
+
 class KeeperLoop {
  public:
   // Throws Error if the keeper can't be set up. `config` must outlive it.
   explicit KeeperLoop(const config::Config& config);
 
-  // Ends by throwing Error, for `abreast stop`, or after SIGTERM once the service can do without
-  // this keeper.
-  void run();
-  // Whether it has ended for `abreast stop`.
-  bool was_stopped() const { return environment_.stop_watch().is_stopping(); }
-  bool is_stuck() const {
-    return Clock::now() > turned_at_.load() + kLoopIsStuckAfter;
-  }  // any thread
+  // Ends by throwing Error, for `abreast stop`, or once the service can do without this keeper,
+  // after SIGTERM or leave().
+  KeeperEnding run();
+
+  // These three are for any thread.
+  void leave();
+  std::string ask(std::string_view command) { return questions_.ask(command); }
+  bool is_stuck() const { return Clock::now() > turned_at_.load() + kLoopIsStuckAfter; }
 
  private:
   void read_mailboxes();
@@ -32,6 +34,7 @@ class KeeperLoop {
   KeeperEnvironment environment_;
   replica::Node node_;
   std::atomic<Time> turned_at_ = Clock::now();
+  std::atomic<bool> leaves_ = false;
   Questions questions_{environment_.doorbell()};
   admin::AdminServer admin_;
   std::shared_ptr<admin::Web> web_;

@@ -66,7 +66,7 @@ class SeatEnvironment : public replica::Environment {
   replica::Node* hearer_ = nullptr;  // during deliver_seat_messages()
   io::SeatLines seat_lines_;
   std::vector<std::string> wanted_by_node_;
-  std::optional<config::SocketAddress> keeper_ = config_.link.keeper;
+  std::optional<config::SocketAddress> keeper_ = config_.service.keeper;
   Mailbox<std::optional<config::SocketAddress>> new_keepers_{SIZE_MAX, &doorbell_};
   std::vector<config::SocketAddress> seats_;  // all of those
   Upkeep upkeep_;                             // after all that it renews

@@ -74,8 +74,8 @@ replica::Settings replica_settings(const config::Config& config) {
       .max_frames_per_s = service.max_frames_per_s,
       .lag_limit = config.timing.lag_limit,
       .hold_limit = config.timing.hold_limit};
-  if (config.link.keeper && !config.is_keeper())
-    settings.seat_addresses.push_back(config.link.keeper->text());
+  if (service.keeper && !config.is_keeper())
+    settings.seat_addresses.push_back(service.keeper->text());
   if (settings.subnet) settings.local_subnets.push_back(*settings.subnet);
   // A pair that pauses without the arbiter needs its word before the last has run out.
   settings.touch_interval = settings.pause_without_arbiter

@@ -80,12 +80,11 @@ std::vector<std::string> Upkeep::look(const std::stop_token& stop) {
   };
   // A mistake elsewhere in the machine's file must not keep a renewed certificate out.
   attempt("The earlier settings", [&] {
-    const config::Config earlier =
-        std::exchange(latest_, config::load_config(config_.machine.file));
-    if (latest_.link.keeper != earlier.link.keeper) users_.keeper(latest_.link.keeper);
+    latest_ = config::load_config(config_.machine.file);
     const std::lock_guard lock(mutex_);
     in_use_.settings = latest_.machine.text;
   });
+  renew_keeper();
   attempt("The link's earlier certificates", [&] { renew_link(latest_.link); });
   attempt("The earlier settings for etcd", [&] { renew_etcd(latest_.arbiter, stop); });
   attempt("The store and its earlier key", [&] { check_storage_key(latest_.storage); });
@@ -132,6 +131,18 @@ void Upkeep::check_storage_key(const config::Storage& storage) const {
   throw Error(fmt::format(
       "{} now has another key, which won't open the store at the next start: put the old one back.",
       storage.key_file.string()));
+}
+
+// A fleet's service has it in a file of its own, of whose mistakes the agent warns.
+void Upkeep::renew_keeper() {
+  try {
+    const auto named =
+        config_.in_fleet()
+            ? config::load_config(config_.machine.file, config_.service.name).service.keeper
+            : latest_.service.keeper;
+    if (std::exchange(keeper_, named) != named) users_.keeper(named);
+  } catch (const Error&) {  // The earlier one stays in use.
+  }
 }
 
 void Upkeep::renew_link(const config::Link& link) {

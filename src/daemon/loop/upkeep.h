@@ -49,6 +49,7 @@ class Upkeep {
   void run(const std::stop_token& stop);
   std::vector<std::string> look(const std::stop_token& stop);
   std::vector<std::string> watch_expiry();
+  void renew_keeper();
   // These throw Error.
   void check_storage_key(const config::Storage& storage) const;
   void renew_link(const config::Link& link);
@@ -66,6 +67,7 @@ class Upkeep {
   const Users users_;
   const std::optional<config::StorageKey> storage_key_;  // in use, if it came from a file
   config::Config latest_;  // that could be read. Only its files and its arbiter count
+  std::optional<config::SocketAddress> keeper_ = config_.service.keeper;
   // Changed only under the mutex. The link's are missing at first, as its files may have changed
   // since it read them.
   Credentials in_use_;
