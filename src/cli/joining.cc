@@ -5,7 +5,7 @@
 namespace abreast::cli {
 namespace {
 
-constexpr uint32_t kLastLinkWithoutSeats = 29;
+constexpr uint32_t kLastLinkWithoutSeats = 28;
 
 std::string step_to_seats(const Installed& installed) {
   if (!installed.stores) {

@@ -37,7 +37,7 @@ TEST(Joining, AServiceOfTheFirstReleaseHasToBeStopped) {  // bug 1130
 }
 
 TEST(Joining, AServiceFromBeforeSeatsIsToldWhichStepComesNext) {
-  const replica::Versions old{"0.2.0", {29, 29}, 1, "of 0.3"};
+  const replica::Versions old{"0.2.0", {28, 28}, 1, "of 0.3"};
   EXPECT_THAT(verdict_on(old, "b", false), HasSubstr("first turn storage on"));
   EXPECT_THAT(verdict_on(old, "b", true), HasSubstr("add a keeper. Then run `abreast stop`"));
   EXPECT_THAT(verdict_on(old, "b", true, true), HasSubstr("no seats. Run `abreast stop`"));
