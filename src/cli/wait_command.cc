@@ -56,7 +56,7 @@ Obstacle look_at_fleet(const config::Config& config) {
 Obstacle look_at_pair(const config::Config& config) {
   nlohmann::json status = ask(config, "status");
   if (status["protected"]) return std::nullopt;
-  if (status["role"] == "spare") {
+  if (status["role"] == "spare" || status["role"] == "keeper") {
     const auto record = daemon::read_record(config, daemon::kTryEachMember).record;
     if (record && record->backup) {
       Obstacle obstacle = ask_replicas(config, *record);
