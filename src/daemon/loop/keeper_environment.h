@@ -7,7 +7,7 @@ namespace abreast::daemon {
 
 class KeeperEnvironment final : public SeatEnvironment {
  public:
-  explicit KeeperEnvironment(const config::Config& config) : SeatEnvironment(config) {}
+  explicit KeeperEnvironment(const config::Config& config) : SeatEnvironment(config, {}) {}
 
   bool may_start_empty(uint64_t /*lineage*/) override { return false; }
   void started_empty() override {}

@@ -122,13 +122,9 @@ void Loop::look_at_memory(Time now) {
     spdlog::warn("This machine can no longer hold the guest twice: give it more memory.");
     node_.leave();
   }
-  // A primary that stores can't answer without its shadow.
-  if (!environment_.uses_shadow() || (is_primary && config_.storage.is_on())) return;
-  // A backup that has just won the record may still be installing from its shadow.
-  if (is_primary && !record->backup && node_.status().role == "primary") {
-    environment_.refuse_joiners();
-    environment_.give_up_shadow();
-  } else if (memory.is_running_out() && node_.forgo_checkpoints()) {
+  // A primary can't answer without its shadow, from which a keeper's commits are made too.
+  if (environment_.uses_shadow() && !is_primary && memory.is_running_out() &&
+      node_.forgo_checkpoints()) {
     spdlog::warn("The memory is running out before the pair has parted, so the shadow goes now.");
     environment_.give_up_shadow();
   }

@@ -75,12 +75,6 @@ bool MemoryWatch::is_running_out() const {
   return is_to_blame(image_bytes_) && room_bytes_ < expected_bytes() + reserve_of(limit_bytes_) / 2;
 }
 
-bool MemoryWatch::has_room_for_shadow_of(uint64_t image_bytes) const {
-  if (!is_to_blame(image_bytes)) return true;
-  const uint64_t margin_bytes = expected_bytes() + 2 * reserve_of(limit_bytes_);
-  return room_bytes_ + own_private_bytes() >= image_bytes + margin_bytes;
-}
-
 void MemoryWatch::look() {
   try {
     const guest::Gauge memory = read_();

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "config/machine_memory.h"
 #include "daemon/loop/arbiter.h"
 
 namespace abreast::daemon {
@@ -12,18 +13,42 @@ namespace abreast::daemon {
 // A seat says everything again and again, so what would only queue is dropped.
 constexpr size_t kMaxUnsentToSeatBytes = 64 << 10;
 
-SeatEnvironment::SeatEnvironment(const config::Config& config, const io::EtcdAccess& access)
+static uint64_t room_for_keeping(const config::Storage& storage) {
+  if (storage.keeper_mib) return uint64_t{*storage.keeper_mib} << 20;
+  if (!storage.is_on()) return config::machine_memory().limit / 2;
+  std::error_code unknown;
+  config::Path folder = storage.folder;
+  while (folder.has_relative_path() && !exists(folder, unknown)) folder = folder.parent_path();
+  return space(folder, unknown).capacity / 2;
+}
+
+SeatEnvironment::SeatEnvironment(const config::Config& config, const config::StorageKey& key,
+                                 const io::EtcdAccess& access)
     : config_(config),
       etcd_(access, config.arbiter.timeout, &doorbell_),
       broker_(config.link, &doorbell_, config.fleet.copy_socket.empty()),
       seat_lines_(broker_, io::Lane::kMessages,
                   [this](const auto&, Bytes message) { hearer_->on_seat_message(message); }),
+      store_thread_(
+          config.storage.is_on() && !config.is_keeper()
+              ? std::make_unique<disk::StoreThread>(config.storage.folder, key.bytes, doorbell_)
+              : nullptr),
+      keeping_limit_bytes_(room_for_keeping(config.storage)),
+      keeper_threads_(
+          {.folder = config.storage.is_on() ? std::optional(config.storage.folder) : std::nullopt,
+           .key = key.bytes,
+           .store = own_store(),
+           .own_address = config.link.address.text(),
+           .room_bytes = keeping_limit_bytes_,
+           .send = std::bind_front(&io::TailLines::send, &tail_lines_),
+           .doorbell = doorbell_}),
       upkeep_(config, access,
               {.link = [this](io::TlsContext context) { broker_.take_up(std::move(context)); },
                .etcd = [this](io::EtcdAccess renewed) { etcd_.take_up(std::move(renewed)); },
                .is_locked_out = [this] { return etcd_.is_locked_out(); },
                .keeper = [this](auto address) { new_keepers_.post(address); }}) {
   if (broker_.warning()) spdlog::warn(*broker_.warning());
+  tail_lines_.start(std::bind_front(&store::Keeping::deliver, &keeping()));
 }
 
 void SeatEnvironment::deliver_seat_messages(bool readable, replica::Node& node) {
@@ -49,6 +74,7 @@ void SeatEnvironment::dial_seats() {
   if (keeper_ && !config_.is_keeper() && std::ranges::count(seats_, *keeper_) == 0)
     seats_.push_back(*keeper_);
   seat_lines_.keep_dialled(seats_);
+  if (!config_.is_keeper()) tail_lines_.keep_dialled(seats_);
 }
 
 void SeatEnvironment::send_to_seat(const std::string& address, Bytes message) {
