@@ -23,6 +23,7 @@ abreast_library(cli
     restore_record_command.cc
     run_command.cc
     save_command.cc
+    serve_alone_command.cc
     signal_command.cc
     status_command.cc
     stop_command.cc

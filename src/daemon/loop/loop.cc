@@ -250,6 +250,8 @@ Answer Loop::answer(const std::string& command) {
     node_.join_only_in(order->join_epoch);
   } else if (auto change = admin::LimitChange::from_command(command)) {
     set_limit(*change);
+  } else if (command == "serve-alone") {
+    if (const std::optional<std::string> refusal = node_.serve_alone()) throw Error(*refusal);
   } else if (command == "checkpoint" || command == "overwrite-backup") {
     using enum replica::Overwrite;
     if (!node_.request_checkpoint(command == "checkpoint" ? kIfTwinsDiffer : kAlways))
