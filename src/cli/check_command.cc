@@ -153,7 +153,7 @@ bool check_joining(const config::Config& config, const std::vector<config::Confi
 
 // Returns as check_joining() does.
 bool check_all(const Target& target, bool must_join, Warnings& warnings) {
-  config::Config config = target.load();
+  config::Config config = target.load_any();
   check_link(config.link, warnings);
   check_etcds_files(config.arbiter, warnings);
   const std::optional<config::StorageKey> key = check_key(config.storage, warnings);

@@ -120,7 +120,7 @@ void add_run_command(CLI::App& app) {
   add_command(
       app, "run",
       "Runs this machine: as a pair's replica or keeper, or for whichever pair of a fleet needs it",
-      [](const Target& target) { run(target.load(), target.file); });
+      [](const Target& target) { run(target.load_any(), target.file); });
 
   struct Arguments {
     Target target;

@@ -91,7 +91,7 @@ void add_wait_command(CLI::App& app) {
   CLI::App* wait = add_service_command(
       app, "wait", "Waits until the service has a backup in step, and shows the copy's progress",
       [=](const Target& target) {
-        wait_until_protected(target.load(), *timeout_s);
+        wait_until_protected(target.load_any(), *timeout_s);
         std::puts("Protected.");
       });
   wait->add_flag("--protected")

@@ -76,8 +76,7 @@ void FleetKeeperLoop::follow_files(bool is_leaving) {
 
 // The machine's status is a keeper's of no service, and has that of each seat.
 std::string FleetKeeperLoop::answer(std::string_view command) const {
-  if (command != "status" && command != "measures")
-    throw Error("This machine is a keeper, and runs no server. Give that command on a replica.");
+  if (command != "status" && command != "measures") throw Error(admin::kNotOnKeeper);
   admin::MachineStatus machine{.name = config_.machine.name};
   {
     const std::lock_guard lock(mutex_);

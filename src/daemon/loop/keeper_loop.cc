@@ -55,11 +55,12 @@ void KeeperLoop::read_mailboxes() {
 
 Answer KeeperLoop::answer(const std::string& command) {
   if (command == "history") return std::bind_front(admin::history_json, node_.history());
-  if (command != "status" && command != "measures")
-    throw Error("This machine is a keeper, and runs no server. Give that command on a replica.");
+  if (command != "status" && command != "measures") throw Error(admin::kNotOnKeeper);
   admin::MachineStatus machine{.name = config_.machine.name,
                                .service = config_.service.name,
                                .advice = environment_.advice(node_),
+                               .keeping = environment_.keeper_status(),
+                               .keeping_limit_bytes = environment_.keeping_limit_bytes(),
                                .log_lines_dropped = io::log_lines_dropped()};
   return [status = node_.status(), machine = std::move(machine),
           to_json = command == "measures" ? admin::measures_json : admin::status_json]() mutable {

@@ -302,6 +302,8 @@ Answer Loop::describe(bool with_histograms) {
       .neglect = environment_.guest().neglect(),
       .advice = environment_.advice(node_),
       .gauges = environment_.guest().gauges(),
+      .keeping = environment_.keeper_status(),
+      .keeping_limit_bytes = environment_.keeping_limit_bytes(),
       .batched_protects = environment_.link().guest_batched_protects(),
       .resync_done_bytes = resync.done_bytes,
       .resync_total_bytes = resync.total_bytes,
