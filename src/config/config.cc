@@ -124,8 +124,6 @@ void read_keys(Document& file, Config& config) {
   file.optional("storage.key_command").command(storage.key_command);
   file.optional("storage.checkpoint_every_ms").duration(storage.checkpoint_every, 1ms, 60'000ms);
   file.optional("storage.log_unread_code").flag(storage.log_unread_code);
-  file.optional("storage.wait_for_other_disk_ms")
-      .duration(storage.wait_for_other_disk, 4000ms, 86'400'000ms);
 
   file.optional("timing.profile").choice(timing.profile, {"default", "fast"});
   if (timing.profile == TimingProfile::kFast) {

@@ -240,12 +240,6 @@ struct Storage {
   Path key_file;
   std::string key_credential;  // the name of one that systemd passes
   std::vector<std::string> key_command;
-  // After a power cut, a disk that counts serves once another machine of the record has been silent
-  // for this long. That gains a return with no operator when a machine never comes back. It is off,
-  // so the wait has no end, since the silent machine may have answers that this disk lacks. Set it
-  // only where an outage is worse than losing those.
-  // journal/bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md
-  Duration wait_for_other_disk = replica::kDefaultWaitForOtherDisk;
 
   bool is_on() const { return mode != StorageMode::kNone; }
 };

@@ -1,5 +1,5 @@
 # The folders that make up a replica. Every source in them is built, and every test is run.
-foreach(folder environment membership flow health egress link guards datapath durable deploy roles)
+foreach(folder environment membership seats flow health egress link guards datapath durable deploy roles)
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc)
   list(APPEND replica_sources ${sources})
 endforeach()

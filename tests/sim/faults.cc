@@ -327,9 +327,7 @@ void Faults::inflict(Kind kind, Host& victim, Duration length, bool for_all) {
 // These do harm only together with a second fault, so they mostly bring that along.
 void Faults::lose_history(Kind kind, Host& victim, Duration length) {
   constexpr Duration kPairPartsWithin = 400ms;
-  const Duration down = kind == Kind::kMemberForgets     ? Arbiter::kForgettingTakes
-                        : kind == Kind::kRestoreSnapshot ? Arbiter::kRestoringTakes
-                                                         : 0s;
+  const Duration down = kind == Kind::kSplitArbiter ? 0s : Arbiter::kRestoringTakes;
   if (kind == Kind::kSplitArbiter) {
     world_.arbiter->split(victim, kPairPartsWithin + length);
     heal_after(choose("cut_after", random_.up_to(length)),
@@ -340,7 +338,7 @@ void Faults::lose_history(Kind kind, Host& victim, Duration length) {
     if (way == 0) victim.pause(away, true);
     if (way >= 2) raise_for(world_.arbiter_cuts.at(victim.index()), kPairPartsWithin);
     if (way >= 2) cut_links(victim, true, true, way == 2 ? kPairPartsWithin : away);
-    // The member that remembers is cut off together with the others.
+    // Those who know better are cut off from it, and from the arbiter.
     heal_after(kPairPartsWithin, [=, this, &victim, name = name_in(struck_, "is_heard")] {
       if (kind != Kind::kMemberForgets || world_.script.choose(name, random_.percent(30))) return;
       cut_links(victim, true, true, down + length);
@@ -348,11 +346,7 @@ void Faults::lose_history(Kind kind, Host& victim, Duration length) {
         if (other != victim.index()) raise_for(world_.arbiter_cuts.at(other), down + length);
       }
     });
-    const bool is_reverted = kind == Kind::kRestoreSnapshot && choose("is_reverted", false);
-    heal_after(kPairPartsWithin, [=, this] {
-      if (kind == Kind::kMemberForgets) return world_.arbiter->forget(length);
-      is_reverted ? world_.arbiter->revert_members() : world_.arbiter->restore_snapshot();
-    });
+    heal_after(kPairPartsWithin, [this] { world_.arbiter->restore_snapshot(); });
   }
   const Duration over = kPairPartsWithin + down + length;
   operator_comes_at_ =

@@ -251,7 +251,6 @@ void Host::read_frames() {
           process.has_state && !(world_.oracle->standby() == this && status().role == "joining"));
     }
     process.reads_frame = true;
-    world_.arbiter->note_heard(*this, frame, world_.now() - (clock() - arrived_at));
     node.on_frame(frame, false, clock() - arrived_at);
     process.forwarding = process.reads_frame = false;
   }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "protocol/roles/node.h"
+#include "protocol/seats/oath.h"
 #include "sim/copier.h"
 #include "sim/disk.h"
 #include "sim/feeder.h"
@@ -39,6 +40,13 @@ class Host final : public replica::Environment {
   bool is_awake() const { return running() && process_->paused_until <= world_.now(); }
   Time paused_until() const { return process_->paused_until; }
   const std::string& kept_record_text() const { return kept_record_; }
+  // As far as its disk had come when it last spoke.
+  store::Position synced_floor() const {
+    return synced_oath_ ? synced_oath_->floor : store::Position{};
+  }
+  bool has_seat(const replica::Seat& seat) const {
+    return synced_oath_ && synced_oath_->seat_id == seat.id;
+  }
   Disk& disk() { return disk_; }
   const Disk& disk() const { return disk_; }
   uint64_t incarnation() const { return process_->incarnation; }
@@ -108,6 +116,7 @@ class Host final : public replica::Environment {
   }
   void dial(const std::string& address) override;
   void ask_machine(uint64_t id, const std::string& address) override;
+  void send_to_seat(const std::string& address, Bytes message) override;
   void hang_up() override;
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
   uint64_t control_acknowledged() override;
@@ -225,6 +234,7 @@ class Host final : public replica::Environment {
     bool has_heir = false;
     std::unique_ptr<GuestMemory> before_trial;
 
+    std::array<Time, kMaxMachines> last_word_due{};
     std::shared_ptr<Link> link;
     bool link_down = false;
     bool control_has_ended = false;
@@ -274,6 +284,7 @@ class Host final : public replica::Environment {
   void work_later(replica::Work& work, Duration takes, std::function<replica::Work()> job);
   void note_trial();
   void watch_deploy();
+  void watch_oath();  // in host_seats.cc
   void end_copier();
   void start_copier(Copier::Role role, uint64_t epoch);
   Time next_due(Lane lane) const;
@@ -302,6 +313,8 @@ class Host final : public replica::Environment {
   replica::WallClock wall_;
   bool may_start_empty_;
   std::string kept_record_;
+  std::optional<replica::Oath> synced_oath_;
+  std::string synced_oath_text_;
   std::set<uint64_t> kept_releases_;  // whose files it has
   replica::Secret last_secret_{};
   uint64_t last_random_ = 0;

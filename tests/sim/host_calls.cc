@@ -138,11 +138,7 @@ bool Host::answers(const Host& other) const {
 void Host::ask_machine(uint64_t id, const std::string& address) {
   Host& other = *world_.hosts.at(address.at(0) - 'a');
   auto answer = [this, id, post = mailbox()](const std::optional<std::string>& text) {
-    post([this, id, text] {
-      if (auto said = replica::decode_testimony(text.value_or("")))
-        world_.arbiter->note_told(*this, *said);
-      process_->node->on_testimony(id, text);
-    });
+    post([this, id, text] { process_->node->on_testimony(id, text); });
   };
   auto arrive = [this, &other, answer] {
     if (!other.answers(*this)) {
@@ -461,15 +457,10 @@ void Host::load_image() {
 
 void Host::ask_arbiter(const replica::ArbiterRequest& request) {
   auto answer = [this, post = mailbox()](const replica::ArbiterReply& reply) {
-    post([this, reply] {
-      world_.arbiter->note_told(*this, reply);
-      process_->node->on_arbiter_reply(reply);
-    });
+    post([this, reply] { process_->node->on_arbiter_reply(reply); });
   };
-  act([this, request, answer] {
-    if (clock() > request.send_by) return answer({.id = request.id, .members = Arbiter::kMembers});
-    world_.arbiter->ask(*this, request, answer);
-  });
+  watch_oath();
+  act([this, request, answer] { world_.arbiter->ask(*this, request, answer); });
 }
 
 void Host::random_bytes(MutableBytes out) {

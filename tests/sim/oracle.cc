@@ -477,13 +477,6 @@ void Oracle::check_is_on_disks(wire::Incarnation incarnation, const Stream& stre
                  port);
   for (const auto& host : world_.hosts) {
     if (record_.disk_of(host->name()) == nullptr || !host->disk().is_intact()) continue;
-    if (record_.counts_only(host->name()) && !world_.arbiter->may_have_forgotten() &&
-        world_.now() > record_changed_at_ + kOutputOfTwoDisksHasLeftAfter) {
-      const GuestMemory* posted = host->disk().posted_image();
-      world_.require(
-          posted != nullptr && part_missing_from(*posted, incarnation, stream, segment) == nullptr,
-          "P7: {}'s sole disk could lose unseen what port {} was sent", host->name(), port);
-    }
     const GuestMemory* image = host->disk().synced_image();
     const char* part =
         image == nullptr ? "a segment" : part_missing_from(*image, incarnation, stream, segment);

@@ -77,7 +77,6 @@ class Director {
         world_.scheduler.step();
         world_.digest(world_.now().time_since_epoch().count());
       }
-      world_.arbiter->watch_witnesses();
       world_.pair_rule->advance();
       world_.faults->advance();
       world_.overload->advance();
@@ -88,7 +87,7 @@ class Director {
       check_hearing();
       check_alarm();
       if (world_.result.failure || world_.no_evidence_was_left || state_is_lost()) return false;
-      if (only_uncompared_log_is_left() || only_unwitnessed_disk_is_left()) return false;
+      if (only_uncompared_log_is_left()) return false;
     }
     world_.trace("PHASE {}", what);
     return true;
@@ -199,28 +198,6 @@ class Director {
       return false;
     world_.history->judge(world_.oracle->last_ledger());
     world_.count("runs in which only a primary's log was left, and a draw was unseen");
-    return true;
-  }
-
-  // It waits for an operator. That is right only if no replica and no other disk that counts has
-  // the state, and the arbiter really can't show that this disk has all of it.
-  bool only_unwitnessed_disk_is_left() {
-    const Oracle& oracle = *world_.oracle;
-    if (world_.scenario.weather != Weather::kOverlapping || oracle.primary() != nullptr ||
-        oracle.partner() != nullptr)
-      return false;
-    const auto has_state = [&](const auto& host) {
-      return oracle.record().disk_of(host->name()) != nullptr && host->disk().is_intact();
-    };
-    if (std::ranges::count_if(world_.hosts, has_state) != 1) return false;
-    const Host& host = **std::ranges::find_if(world_.hosts, has_state);
-    const bool must_wait =
-        !oracle.record().counts_only(host.name()) &&
-        world_.arbiter->position_posted_by(host) < host.disk().synced_at() &&
-        host.status().note.find("etcd was away as this one") != std::string::npos;
-    if (!must_wait) return false;
-    world_.history->judge(oracle.last_ledger());
-    world_.count("runs in which only a disk was left that the arbiter had not heard from");
     return true;
   }
 

@@ -193,8 +193,7 @@ std::string restoring_json(replica::Restoration restoration) {
   if (restoration == kNoState) {
     return Json{{"error", "This replica never had the service's state."}}.dump();
   }
-  return Json{{"restoring", restoration == kUnderWay || restoration == kAwaitsPartner},
-              {"awaits_partner", restoration == kAwaitsPartner},
+  return Json{{"restoring", restoration == kUnderWay},
               {"may_be_stale", restoration == kNeedsConfirmation}}
       .dump();
 }

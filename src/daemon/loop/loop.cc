@@ -221,10 +221,6 @@ void Loop::read_mailboxes() {
   for (io::TlsStream& asker : environment_.link().take_file_askers())
     environment_.guests().send_files(std::move(asker));
   while (auto reply = environment_.etcd().poll()) {
-    const std::string& cluster = reply->second.cluster;
-    const bool is_another = !cluster.empty() && cluster != etcd_cluster_ &&
-                            !std::exchange(etcd_cluster_, cluster).empty();
-    if (is_another || reply->second.is_restored.value_or(false)) node_.on_arbiter_replaced();
     if (environment_.stop_watch().on_reply(reply->first, reply->second, node_.record(),
                                            Clock::now()))
       continue;

@@ -75,7 +75,6 @@ class Loop {
   Buffer record_;
   std::optional<io::PcapWriter> capture_;
   Time guest_seen_at_{};
-  std::string etcd_cluster_;  // that last answered
   bool leaving_ = false;
   Duration busy_{};  // in rounds that had traffic
   Time memory_look_at_{};

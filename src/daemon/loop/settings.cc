@@ -63,7 +63,6 @@ replica::Settings replica_settings(const config::Config& config) {
       .logs_input = config.storage.mode == config::StorageMode::kLog,
       .logs_unread_code = config.storage.log_unread_code,
       .save_beside_log_every = config.storage.checkpoint_every,
-      .wait_for_other_disk = config.storage.wait_for_other_disk,
       .checkpoint_spacing = periodic ? config.checkpoint.period : config.checkpoint.spacing,
       .heartbeat = config.timing.heartbeat,
       .peer_timeout = config.timing.peer_timeout,

@@ -224,9 +224,10 @@ void Upkeep::post_notice(const io::EtcdAccess& access, const std::stop_token& st
   const ConfigWithCredentials present(config_, in_use_);
   const auto own = ask_machine(present.get(), config_.link.address.text());
   if (!own || !own->record) return;
-  const replica::ArbiterRequest notice{.kind = replica::ArbiterRequest::Kind::kPostNotice,
-                                       .next = encode_testimony(*own)};
-  if (ask(access, to_etcd(config_, notice), stop).outcome == Outcome::kUnknown) return;
+  const io::EtcdRequest notice{.key = notice_key(config_),
+                               .kind = io::EtcdRequest::Kind::kOverwrite,
+                               .new_value = encode_testimony(*own)};
+  if (ask(access, notice, stop).outcome == Outcome::kUnknown) return;
   if (!std::exchange(notice_posted_at_, Clock::now()))
     spdlog::info(
         "The etcd that the new settings lead to has been told that this replica has a state.");

@@ -26,7 +26,6 @@ inline constexpr Duration kLongestSelfDoubt = 600ms;
 inline constexpr Duration kDefaultGuestTimeout = 300ms;
 inline constexpr Duration kDefaultLagLimit = 80ms;
 inline constexpr Duration kDefaultTouchInterval = 250ms;
-inline constexpr Duration kDefaultWaitForOtherDisk = Duration::max();
 inline constexpr Duration kDefaultSaveBesideLogEvery = 50ms;
 inline constexpr Duration kDefaultHoldLimit = 600ms;
 // The profile for quiet machines, on which no thread waits more than a few milliseconds for a core.
@@ -77,7 +76,6 @@ struct Settings {
   bool logs_input = false;        // see InputLog
   bool logs_unread_code = false;  // see config::Storage
   Duration save_beside_log_every = kDefaultSaveBesideLogEvery;
-  Duration wait_for_other_disk = kDefaultWaitForOtherDisk;  // see Recovery
 
   Duration checkpoint_spacing = kDefaultCheckpointSpacing;  // in periodic mode, the period
   Duration heartbeat = kDefaultHeartbeat;

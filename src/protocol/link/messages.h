@@ -53,7 +53,6 @@ struct Heartbeat {
   int64_t sent_ns = 0;        // by the primary's own clock, which only the primary ever reads
   int64_t stamp_ns = 0;       // the service's clock
   int64_t day_offset_ns = 0;  // the guests' time of day, less that
-  uint64_t restoration_to_await = 0;  // see ArbiterSession
   Health health = Health::kHealthy;
   uint8_t enrolled = 0;          // the record names the backup
   uint16_t unheard_ms = 0;       // since it last had a lease, less what it bears of that by itself
@@ -181,8 +180,6 @@ struct HeartbeatAck {
   uint64_t stale_bytes = 0;
   // Once it has found the arbiter rolled back, it can't take over until the record has been
   // restored this many times.
-  uint64_t restoration_needed = 0;
-  uint64_t awaited_restoration = 0;  // the same, for a wipe too
   uint8_t reaches_clients = 0;
   uint8_t asks_for_switchover = 0;   // its operator wants a switchover
   uint8_t ready_for_switchover = 0;  // one is wanted, and the arbiter has just answered it

@@ -7,11 +7,12 @@
 #include "protocol/link/takeover.h"
 #include "protocol/membership/obstacle.h"
 #include "protocol/membership/record.h"
+#include "protocol/seats/seats.h"
 
 namespace abreast::replica {
 
 // docs/configuration.md says what each means.
-enum class Restoration { kNotNeeded, kUnderWay, kAwaitsPartner, kNeedsConfirmation, kNoState };
+enum class Restoration { kNotNeeded, kUnderWay, kNeedsConfirmation, kNoState };
 
 struct Status {
   std::string role;
@@ -24,6 +25,7 @@ struct Status {
   bool wants_backup = false;
   Warmth spare = Warmth::kNone;  // the pair's, or on a spare its own
   std::optional<Record> record;
+  std::vector<OtherSeat> seats;
   std::string note;
   bool has_unsaved_order = false;  // of an operator's
   bool uses_input_log = false;     // on the primary: answers wait for that, and for no checkpoint

@@ -52,7 +52,7 @@ void Backup::send(Body body) {
 
 bool Backup::on_message(const Message& message) {
   // If the arbiter told it of the switchover first, the other's news of it are still to come.
-  bool old_news = message.epoch + 1 == epoch_ || std::holds_alternative<Promoted>(message.body);
+  bool old_news = message.epoch < epoch_ || std::holds_alternative<Promoted>(message.body);
   if (old_news) return switched_over_at_ != Time::min();
   if (message.epoch != epoch_) return false;
   if (const auto* suspects = std::get_if<CrashSuspects>(&message.body))
@@ -178,8 +178,6 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
                     .guest_busy_ns = replica_.clocks.guest_busy.count(),
                     .release_wait_ns = comparator_.release_wait().count(),
                     .stale_bytes = replica_.environment.stale_image_bytes(),
-                    .restoration_needed = replica_.session->restoration_needed(),
-                    .awaited_restoration = replica_.session->awaited_restoration(),
                     .reaches_clients = replica_.health.gateway_probe.answers(),
                     .asks_for_switchover = replica_.switchover.asked(),
                     .ready_for_switchover = ready_for_switchover(),

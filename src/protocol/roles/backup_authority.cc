@@ -18,7 +18,10 @@ constexpr Duration kQuietBeforeLeaving = 100ms;
 constexpr Duration kSpareIsWarmAgainWithin = 20s;
 
 void Backup::keep_authority() {
-  if (installer_.confirmed() > 0) replica_.kept_guest.reset();
+  if (installer_.confirmed() > 0) {
+    replica_.kept_guest.reset();
+    if (replica_.session->record().epoch == epoch_) replica_.session->note_installed();
+  }
   keep_session();
   if (unlike_twin_ && successor() == RoleName::kSpare) {
     replica_.environment.fail(
@@ -97,8 +100,8 @@ void Backup::keep_session() {
     withdraw();
     return exchange_places();
   }
-  // The primary's last act may have been to change the list of disks, which voided that swap.
-  if (!why && exchange_asked_of_ && exchange_asked_of_->disks_changed < record.disks_changed)
+  // The primary's last act may have been to change the seats, which voided that swap.
+  if (!why && exchange_asked_of_ && exchange_asked_of_->revision < record.revision)
     return exchange_places();
   if (!why && agreeing()) {
     replica_.health.triage.never_mind();
@@ -142,8 +145,7 @@ void Backup::exchange_places() {
 void Backup::step_aside(const std::string& why) {
   const Record& record = replica_.session->record();
   const bool makes_way = guest_was_stopped_ && heartbeat_.enrolled == 0 &&
-                         switched_over_at_ == Time::min() &&
-                         record.disk_of(replica_.settings.name) != nullptr;
+                         switched_over_at_ == Time::min() && replica_.settings.stores;
   if (!record.stands_by(replica_.self) || unlike_twin_ || makes_way) {
     replica_.guest_has_never_run = installer_.confirmed() == 0 && !guest_was_stopped_;
     return become(RoleName::kSpare, why);

@@ -103,8 +103,7 @@ Obstacle Backup::own_obstacle() const {
   if (keeps_drift_ &&
       replica_.environment.stale_image_bytes() > tuning::kStaleBytesThatStallTakeover)
     return Obstacle::kTwinHasDrifted;
-  if (replica_.session->is_unreliable(replica_.settings.touch_interval) ||
-      replica_.canvass.may_have_missed_restart())
+  if (replica_.session->is_unreliable(replica_.settings.touch_interval))
     return Obstacle::kBackupWithoutArbiter;
   return Obstacle::kNone;
 }

@@ -4,6 +4,7 @@
 
 #include "protocol/link/own_versions.h"
 #include "protocol/roles/backup.h"
+#include "protocol/roles/keeper.h"
 #include "protocol/roles/primary.h"
 #include "protocol/roles/spare.h"
 #include "protocol/roles/standby.h"
@@ -17,11 +18,6 @@ constexpr const char* kWaitingToLeave =
     "Asked to stop, but the service can't do without this replica yet: it will end once another "
     "serves alone. SIGKILL ends it at once, with whatever state only it has.";
 
-static bool is_lone_primarys_announcement(const wire::Arp& arp, const Settings& settings) {
-  return !arp.is_reply && arp.sender == settings.service_address && arp.target == arp.sender &&
-         arp.sender_mac != settings.mac && arp.sender_mac != settings.shared_mac;
-}
-
 // A backup may not know yet that its disk counts. If it doesn't, the primary decides.
 static bool may_go_back_to_disks(const Replica& replica) {
   if (!replica.session) return false;
@@ -32,7 +28,11 @@ static bool may_go_back_to_disks(const Replica& replica) {
 Node::Node(Environment& environment, Settings settings, Time now)
     : replica_(environment, std::move(settings)) {
   replica_.clocks = {now, now};
-  role_ = std::make_unique<Spare>(replica_);
+  if (replica_.settings.runs_guest) {
+    role_ = std::make_unique<Spare>(replica_);
+  } else {
+    role_ = std::make_unique<Keeper>(replica_);
+  }
 }
 
 void Node::set_time(Time now, Duration worked) {
@@ -44,8 +44,50 @@ void Node::set_time(Time now, Duration worked) {
 }
 
 Time Node::advance() {
-  due_ = advance_role();
-  return due_;
+  keep_seat();
+  due_ = replica_.settings.runs_guest ? advance_role() : role_->advance();
+  // The role has made a claim, or changed the record.
+  if (replica_.seats.has_news()) due_ = replica_.clocks.now;
+  return due_ = std::min(due_, replica_.seats.next_word());
+}
+
+// Without storage a guest that has gone back may still be the best that an operator can revive.
+void Node::keep_seat() {
+  Seats& seats = replica_.seats;
+  if (!seats.is_due()) return;
+  std::optional<ArbiterSession>& session = replica_.session;
+  if (seats.take_gone_back() && session) session->note_gone_back();
+  seats.advance(standing());
+  if (!session) return;
+  session->follow_seats();
+  note_history();
+  const bool is_replica = session->is_replica();
+  if ((session->is_stale() && is_replica) ||
+      (session->has_gone_back() && !session->is_reviving() &&
+       (replica_.settings.stores || !is_replica))) {
+    role_->end_as_stale();
+    change_role();
+  }
+}
+
+Standing Node::standing() const {
+  Standing standing{.is_leaving = replica_.leaving};
+  const std::optional<ArbiterSession>& session = replica_.session;
+  standing.has_state = session && session->record().epoch > 0;
+  if (session && !session->rival() && !session->has_gone_back()) {
+    const Record& record = session->record();
+    standing.place = record.primary == replica_.self  ? Place::kPrimary
+                     : record.backup == replica_.self ? Place::kBackup
+                     : follows_                       ? Place::kJoiner
+                                                      : Place::kStandby;
+    standing.log = replica_.disk.saved().position;
+    standing.log.batch = std::max(standing.log.batch, replica_.disk.logged_batch());
+    const bool releases_only_commits =
+        standing.place == Place::kPrimary && !record.backup && replica_.seats.needs_second();
+    if (!releases_only_commits && !session->is_stale()) standing.guest = session->state();
+  }
+  role_->stand(standing);
+  return standing;
 }
 
 Time Node::advance_role() {
@@ -56,20 +98,8 @@ Time Node::advance_role() {
     replica_.environment.pace_frames(*pace);
   replica_.environment.expect_warm_joiner(replica_.clocks.now < replica_.other_spare_fed_at +
                                                                     tuning::kWarmJoinerComesWithin);
-  replica_.canvass.note_spare(replica_.has_warm_spare);
-  replica_.canvass.advance();
-  if (replica_.canvass.notice_is_due()) replica_.canvass.post_notice(testify());
-  if (!replica_.join_epoch) replica_.canvass.introduce(replica_.self);
-  replica_.disk.set_unwitnessed(replica_.session &&
-                                replica_.session->is_cut_off(replica_.settings.touch_interval));
   replica_.disk.advance();
   replica_.crash_trial.on_saved(replica_.disk.saved().position.batch);
-  if (replica_.session) replica_.session->note_saved(replica_.disk.saved().position);
-  if (replica_.session) replica_.session->note_logged(replica_.disk.logged_batch());
-  if (replica_.canvass.disk_has_taken_over()) {
-    role_->yield_to_disk();
-    change_role();
-  }
   Time next = role_->advance();
   if (!replica_.input_queue.empty() && role_->wants_packets()) next = replica_.clocks.now;
   if (!role_->successor()) {
@@ -88,6 +118,7 @@ void Node::change_role() {
       before_join_,
       *successor == RoleName::kBackup && role_->may_resume() ? std::move(role_) : nullptr);
   role_.reset();
+  follows_ = *successor == RoleName::kBackup;
   replica_.input_queue.part_at(replica_.clocks.now);
   replica_.outflow.gate() = {};
   replica_.routing = replica_.settings;
@@ -119,7 +150,6 @@ void Node::change_role() {
 
 void Node::note_history() {
   if (!replica_.session) return;
-  replica_.canvass.meet(replica_.session->record());
   note_record(replica_.history, replica_.session->record(), unix_ms(replica_.environment));
 }
 
@@ -205,10 +235,9 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
 bool Node::is_dispensable() const {
   const std::optional<ArbiterSession>& session = replica_.session;
   if (role_->may_end()) return true;
-  if (!session || session->trust() != ArbiterSession::Trust::kForeign) return false;
   // A later record that the arbiter lacks may have outlived its state, and then this is the last.
-  const std::optional<Record> found = session->found();
-  return session->is_superseded() && found && found->is_later_than(session->record());
+  const std::optional<Record> found = session && session->rival() ? session->found() : std::nullopt;
+  return found && found->is_later_than(session->record());
 }
 
 void Node::leave() {
@@ -217,12 +246,12 @@ void Node::leave() {
   replica_.environment.log(at_once ? "Asked to stop." : kWaitingToLeave);
 }
 
-// Only a replica whose disk counts gives up its guest, since that has all that has been released.
+// Only where the disks have all that has been released.
 void Node::on_restart_order(const std::optional<RestartOrder>& order) {
   replica_.restart_order = order;
   if (!order || !replica_.session || role_->successor()) return;
   const Record& record = replica_.session->record();
-  if (!order->applies_to(record) || record.disk_of(replica_.settings.name) == nullptr) return;
+  if (!order->applies_to(record) || record.disks.empty() || !replica_.settings.stores) return;
   role_->end_for_restart();
   change_role();
 }
@@ -233,8 +262,6 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
   if (is_shared) replica_.health.shared_mac.on_frame();
   if (frame && frame->type == wire::kEtherTypeArp) {
     if (auto arp = wire::parse_arp(frame->payload)) {
-      if (is_lone_primarys_announcement(*arp, replica_.settings))
-        replica_.canvass.note_announcement(replica_.clocks.now - waited);
       replica_.health.on_arp(*arp, is_shared, replica_.egress.holds_address(), waited);
       return replica_.egress.on_arp(*arp);
     }
@@ -328,7 +355,9 @@ void Node::on_message(Bytes bytes) {
     return;
   }
   if (message && std::holds_alternative<Knock>(message->body)) return;
-  if (message) note_partner(*message);
+  if (const auto* welcome = message ? std::get_if<Welcome>(&message->body) : nullptr;
+      welcome != nullptr && replica_.seats.is_fenced(welcome->record))
+    return role_->on_link_down("its epoch is over");
   if (!message || !role_->on_message(*message)) {
     std::optional<std::string> mismatch = version_mismatch(bytes);
     // Only a replica without state may give up: any other is better off just dropping the link.
@@ -343,13 +372,7 @@ void Node::on_message(Bytes bytes) {
 
 void Node::on_image(ImageEvent event, uint64_t checkpoint) { role_->on_image(event, checkpoint); }
 
-// The partner may still be writing to the old one. A restoration needs both to see the same.
-void Node::on_arbiter_replaced() {
-  if (replica_.session && replica_.session->partner()) replica_.session->give_up_on_record();
-}
-
 void Node::on_arbiter_reply(const ArbiterReply& reply) {
-  if (replica_.canvass.on_reply(reply)) return;
   arbiter_trouble_.on_reply(replica_.environment, reply, replica_.clocks.now);
   role_->on_arbiter_reply(reply);
   note_history();
@@ -357,21 +380,16 @@ void Node::on_arbiter_reply(const ArbiterReply& reply) {
 }
 
 Testimony Node::testify() const {
+  const Seats& seats = replica_.seats;
   Testimony own{.witness = replica_.self,
                 .service_address = replica_.settings.service_address.value,
-                .acquaintances = replica_.canvass.acquaintances(),
+                .floor = seats.own_word().stock.floor,
+                .last_commit = seats.own_word().stock.last_commit(),
                 .versions = own_versions()};
+  for (const auto& [address, each] : seats.acquaintances().all()) own.acquaintances.push_back(address);
   if (!replica_.session || !replica_.session->record().names(replica_.self)) {
-    own.latest_seen = replica_.canvass.latest_seen();
-    own.is_undecided = replica_.settings.stores;  // only a spare looks at its disk
+    own.latest_seen = seats.record();
     role_->testify(own);
-    return own;
-  }
-  // As a spare would, since no disk is loaded while a replica of the record lives.
-  if (replica_.canvass.yields_to_disk()) {
-    own.latest_seen = replica_.session->record();
-    if (own.latest_seen->disk_of(replica_.settings.name) != nullptr)
-      own.stored = replica_.session->saved();
     return own;
   }
   own.record = replica_.session->record();
@@ -384,52 +402,24 @@ Testimony Node::testify() const {
   own.restarted_in = epoch_of_restart(replica_.history, own.record->reason == kRestartedReason
                                                             ? replica_.disk.saved().position.epoch
                                                             : UINT64_MAX);
-  own.has_lost_record = replica_.session->trust() != ArbiterSession::Trust::kSound;
-  own.awaited_restoration = replica_.session->restoration_to_testify();
   return own;
 }
 
-void Node::on_testimony(uint64_t id, const std::optional<std::string>& text) {
+void Node::on_testimony(uint64_t /*id*/, const std::optional<std::string>& text) {
   const std::optional<Testimony> testimony = text ? decode_testimony(*text) : std::nullopt;
-  replica_.canvass.on_testimony(id, testimony);
   if (testimony) role_->on_testimony(*testimony);
-}
-
-// Whatever its role makes of the message, which may have stopped listening.
-void Node::note_partner(const Message& message) {
-  if (!replica_.session || message.epoch != replica_.session->record().epoch) return;
-  if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
-    replica_.session->on_primary_heard(heartbeat->restoration_to_await);
-    // By this machine's own clock, since the message may have waited through a pause.
-    replica_.canvass.note_partners_word(Time(Duration(heartbeat->ack_sent_ns)));
-  } else if (const auto* ack = std::get_if<HeartbeatAck>(&message.body)) {
-    if (replica_.session->record().standby) return;  // a joiner can't speak for that
-    replica_.session->on_backup_heard(ack->awaited_restoration);
-    replica_.canvass.note_partners_word(Time(Duration(ack->heartbeat_sent_ns)));
-  }
 }
 
 Restoration Node::restore_record(bool confirmed) {
   std::optional<ArbiterSession>& session = replica_.session;
-  if (replica_.canvass.lacks_proof()) {
-    if (!confirmed) return Restoration::kNeedsConfirmation;
-    session->give_up_on_record();
-  }
-  if (!session || session->trust() == ArbiterSession::Trust::kSound) return Restoration::kNotNeeded;
-  // With a partner, an inquiry finds that out.
-  const bool was_overtaken = session->partner() == nullptr && replica_.canvass.another_has_served();
-  switch (was_overtaken ? ArbiterSession::Standing::kMayBeStale : session->inquire(confirmed)) {
-    case ArbiterSession::Standing::kLatest:
-      session->restore();
-      break;
-    case ArbiterSession::Standing::kAwaitsPartner:
-      return Restoration::kAwaitsPartner;
-    case ArbiterSession::Standing::kMayBeStale:
-      if (!confirmed) return Restoration::kNeedsConfirmation;
-      if (!role_->prepare_to_revive()) return Restoration::kNoState;
-      session->revive();
-      break;
-  }
+  if (!session || session->record().epoch == 0) return Restoration::kNotNeeded;
+  if (session->is_reviving()) return Restoration::kUnderWay;
+  const bool is_sound = session->trust() == ArbiterSession::Trust::kSound;
+  if (is_sound && !session->is_stale()) return Restoration::kNotNeeded;
+  if (!is_sound && session->overrule()) return Restoration::kUnderWay;
+  if (!confirmed) return Restoration::kNeedsConfirmation;
+  if (!role_->prepare_to_revive()) return Restoration::kNoState;
+  session->revive();
   return Restoration::kUnderWay;
 }
 
@@ -443,6 +433,7 @@ Status Node::status() const {
   status.resets_sent = replica_.egress.resets_sent();
   if (replica_.session) status.record = replica_.session->record();
   if (replica_.session) status.arbiter_silent_for = replica_.session->silent_for();
+  status.seats = replica_.seats.others();
   role_->describe(status);
   status.storage = replica_.disk.status(status.record);
   status.obstacle = obstacle();
@@ -461,7 +452,6 @@ Status Node::status() const {
         "requests do that, its state is spoilt: `abreast restart` starts it anew on its files.";
   }
   if (replica_.leaving && !status.is_protected) status.note = kWaitingToLeave;
-  if (replica_.canvass.lacks_proof()) status.note = note_on_gap();
   if (replica_.session && replica_.session->trust() != ArbiterSession::Trust::kSound) {
     status.is_protected = false;
     status.record_lost = true;
@@ -471,21 +461,13 @@ Status Node::status() const {
   return status;
 }
 
-std::string Node::note_on_gap() const {
-  if (replica_.canvass.another_has_served()) {
-    return "This replica was out of touch, and another has announced the service's address since, "
-           "so its state may be stale. Bring back that replica, or see the runbook.";
-  }
-  return fmt::format(
-      "This replica was out of touch, and {} may have gone on without it, for all that the "
-      "members of etcd which answer can prove. Bring back that machine, and any member that is "
-      "silent. If that can't help, see the runbook.",
-      replica_.session->partner()->name);
-}
-
 std::string Node::note_on_lost_record() const {
   const ArbiterSession& session = *replica_.session;
-  if (session.is_superseded()) {
+  if (session.has_gone_back()) {
+    return "This machine has been put back to an earlier moment, so its replica stays silent. If no "
+           "other has the state, `abreast restore-record --revive` serves this one's.";
+  }
+  if (session.rival()) {
     return fmt::format(
         "The service has gone on at {0}, from another state, so this replica stays silent and "
         "keeps its own. If {0} has lost its record, run `abreast restore-record` there. Once the "
@@ -496,8 +478,8 @@ std::string Node::note_on_lost_record() const {
     return "The arbiter's record can't follow from this replica's, so it stays silent and keeps "
            "its state. Another may be serving. See the runbook before `abreast restore-record`.";
   }
-  return "The arbiter no longer has this pair's record, so no failover is possible. Run `abreast "
-         "restore-record` on the primary, which refuses unless that has the latest state.";
+  return "The arbiter no longer has this pair's record. It is put back as soon as a second seat is "
+         "heard. If none is left, `abreast restore-record --revive` serves this replica's state.";
 }
 
 }  // namespace abreast::replica

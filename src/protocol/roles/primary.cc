@@ -121,7 +121,6 @@ Time Primary::send_heartbeat() {
       checkpointer_ ? checkpointer_->last_cut() : 0,
       {.stamp_ns = replica_.service_clock.stamp(replica_.clocks.now),
        .day_offset_ns = replica_.service_clock.day_offset_ns(),
-       .restoration_to_await = session_.restoration_to_await(),
        .health = health(),
        .enrolled = session_.record().backup == peer_->member(),
        .wants_switchover = paused() || wants_switchover(),
@@ -464,9 +463,10 @@ void Primary::on_guest_question(const wire::FileQuestion& question) {
 bool Primary::on_message(const Message& message) {
   if (!peer_ || peer_->lost()) return false;
   if (message.epoch != peer_->epoch()) {
-    if (const auto* promoted = std::get_if<Promoted>(&message.body)) return on_promoted(*promoted);
+    if (const auto* promoted = std::get_if<Promoted>(&message.body)) 
+      return on_promoted(*promoted, message.epoch);
     // The old primary's heartbeats and pings go on until it hears of the switchover.
-    return message.epoch + 1 == peer_->epoch() &&
+    return message.epoch < peer_->epoch() &&
            (std::holds_alternative<Heartbeat>(message.body) ||
             std::holds_alternative<Ping>(message.body));
   }

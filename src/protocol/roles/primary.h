@@ -96,7 +96,6 @@ class Primary : public Role {
   void update_clearance();
   void meet_partners_disk();
   void send_clearance();
-  void change_disks();
   bool may_replace_for_disk() const;
   Time next_save() const;
   Time keep_saving();
@@ -137,7 +136,6 @@ class Primary : public Role {
   void claim_first_epoch();
   void keep_joiner();
   void keep_backup();
-  void repair_rollback();
   void drop_peer();
   std::optional<std::string> peer_fault() const;
   Time arbiter_allows_until() const;
@@ -191,7 +189,7 @@ class Primary : public Role {
   bool wants_switchover() const;
   bool may_switch_over() const;
   void demote_if_still();
-  bool on_promoted(const Promoted& promoted);
+  bool on_promoted(const Promoted& promoted, uint64_t epoch);
   void step_down();
 
   Guest& guest_;

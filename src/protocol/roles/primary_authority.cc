@@ -7,8 +7,8 @@
 namespace abreast::replica {
 
 constexpr Duration kTouchEveryAlone = 100ms;
-// How long the arbiter's word lasts. No other replica can take over from a lone primary, so this
-// guards only against one that an operator has replaced.
+// How long the arbiter's word lasts, and a second seat's. No answer rests on it, since a seat that
+// has helped a successor keeps no commit of this replica's. It ends a claim to the address.
 constexpr Duration kArbiterLeaseLasts = 750ms;
 constexpr const char* kResyncStoodStill =
     "its copy stood still, as on a path that drops packets of the link's full MTU";
@@ -29,7 +29,12 @@ Time Primary::arbiter_allows_until() const {
   const Settings& settings = replica_.settings;
   if (founding_ || session_.trust() == ArbiterSession::Trust::kForeign) return Time::min();
   Time by_arbiter = session_.vouched_at() + kArbiterLeaseLasts;
-  if (!session_.record().backup) return settings.pause_when_alone ? Time::min() : by_arbiter;
+  if (!session_.record().backup) {
+    if (settings.pause_when_alone) return Time::min();
+    const Seats& seats = replica_.seats;
+    return seats.needs_second() ? std::min(by_arbiter, seats.backed_at() + kArbiterLeaseLasts)
+                                : by_arbiter;
+  }
   return settings.pause_without_arbiter ? by_arbiter : Time::max();
 }
 
@@ -46,7 +51,6 @@ Time Primary::grant_until() const {
 }
 
 void Primary::keep_session() {
-  if (session_.has_lost_strike() && peer_ && peer_->is_heard()) repair_rollback();
   if (session_.swapping()) return;
   const Record& record = session_.record();
   if (record.epoch == 0) return claim_first_epoch();
@@ -114,8 +118,6 @@ void Primary::keep_joiner() {
 
 void Primary::keep_backup() {
   std::optional<std::string> fault = peer_fault();
-  // One that is leaving counts too, since it can be dropped only by way of a sound record.
-  if (peer_ && peer_->is_heard()) repair_rollback();
   if (!fault) peer_->is_overdue() ? session_.prepare_to_swap() : session_.never_mind();
   // A sick primary still asks, to learn soon that it has been replaced.
   const bool may_part = fault && session_.arbiter_answers();
@@ -127,13 +129,6 @@ void Primary::keep_backup() {
   if (!drops || (peer_ && peer_->may_release())) return;
   if (replica_.has_warm_spare) triage_.on_trying_without(session_.record().backup->name);
   session_.swap(replica_.eviction(*fault));
-}
-
-void Primary::repair_rollback() {
-  session_.on_restoration_needed(peer_->last_ack().restoration_needed);
-  // A backup that awaits the repair has won no later epoch, and wins none before it has seen that.
-  if (session_.trust() == ArbiterSession::Trust::kRolledBack && session_.partner_awaits())
-    session_.restore();
 }
 
 void Primary::drop_peer() {
@@ -278,9 +273,9 @@ void Primary::demote_if_still() {
 
 // The arbiter would say the same, a round trip later. A backup's place gives no authority, so the
 // new primary's word for it is enough.
-bool Primary::on_promoted(const Promoted& promoted) {
+bool Primary::on_promoted(const Promoted& promoted, uint64_t epoch) {
   if (switchover_phase_ != SwitchoverPhase::kDemoted) return false;
-  if (session_.record().epoch == peer_->epoch()) session_.on_exchanged(promoted.version);
+  if (session_.record().epoch == peer_->epoch()) session_.on_exchanged(epoch, promoted.version);
   keep_session();
   return true;
 }

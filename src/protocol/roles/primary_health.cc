@@ -291,8 +291,7 @@ Obstacle Primary::own_obstacle() const {
   // Too little for an alarm. But a takeover may well fail, and clients depend on the primary's
   // path.
   if (delivery_probe_.backup_has_failed_a_client()) return Obstacle::kBackupUntested;
-  if (session_.is_unreliable(replica_.settings.touch_interval) ||
-      replica_.canvass.may_have_missed_restart())
+  if (session_.is_unreliable(replica_.settings.touch_interval))
     return Obstacle::kPrimaryWithoutArbiter;
   if (controller_.backup_is_on_trial()) return Obstacle::kBackupOnTrial;
   const Obstacle disks = disks_obstacle();

@@ -14,8 +14,7 @@ void Primary::update_clearance() {
   const Record& record = session_.record();
   OutputGate& gate = replica_.outflow.gate();
   disks_.on_own(replica_.disk.saved());
-  disks_.update(record, !session_.swapping(), last_cut_.batch, session_.noted_batch());
-  session_.note_partners_saved(disks_.partner(), disks_.partners_position());
+  disks_.update(record, !session_.swapping(), last_cut_.batch, UINT64_MAX);
   if (peer_ && peer_->last_ack().leaving == Leaving::kAsked) disks_.on_partner_leaving();
   disks_.clear_by_log(input_log_.synced_through());
   replica_.disk.set_awaited(disks_.awaits_own());
@@ -40,8 +39,6 @@ void Primary::meet_partners_disk() {
 // After keep_authority(), so that the record is this replica's.
 void Primary::keep_disks() {
   update_clearance();
-  change_disks();
-  session_.hasten_notice(deploy_.is_under_way() ? UINT64_MAX : replica_.outflow.gate().covered());
   if (!may_replace_for_disk()) return;
   replica_.replaced_for_disk_at = replica_.clocks.now;
   is_replacing_backup_ = !disks_.own_absence();
@@ -56,42 +53,6 @@ void Primary::send_clearance() {
   if (is_needless || sent_clearance_ == clearance) return;
   sent_clearance_ = clearance;
   peer_->send(0, clearance);
-}
-
-// A replica that has been put out keeps its disk's place for as long as it keeps its own.
-void Primary::change_disks() {
-  const Record& record = session_.record();
-  const bool may_release = !awaits_backup();
-  const bool may_swap = !founding_ && !session_.swapping() &&
-                        (may_release || record.disks.empty()) &&
-                        switchover_phase_ != SwitchoverPhase::kDemoted &&
-                        session_.trust() == ArbiterSession::Trust::kSound;
-  std::vector<Disk> wanted = disks_.wanted(record, replica_.clocks.now);
-  // A backup that is in trouble may be about to claim the service, and its disk with it.
-  if (wanted == record.disks || !may_swap ||
-      (record.backup && (peer_fault() || peer_->is_overdue())))
-    return disks_wanted_since_.reset();
-  // A swap that goes unanswered silences this replica. A silent arbiter does that to a lone one
-  // anyway, whose clients have no time for a slow one's answer.
-  if (!disks_wanted_since_) {
-    disks_wanted_since_ = replica_.clocks.now;
-    session_.touch_now();
-  }
-  if (session_.vouched_at() < *disks_wanted_since_ &&
-      (record.backup || replica_.clocks.now < *disks_wanted_since_ + kLoneSwapWaitsFor))
-    return;
-  std::vector<std::string> names;
-  names.reserve(wanted.size());
-  for (const Disk& disk : wanted) names.push_back(disk.machine);
-  replica_.environment.log(
-      names.empty() ? "This machine has no storage, so no disk counts from now on."
-                    : fmt::format("The disks that count are to be: {}.", fmt::join(names, ", ")));
-  Record next = record;
-  next.disks = std::move(wanted);
-  ++next.disks_changed;
-  session_.swap(std::move(next));
-  replica_.egress.set_lease(lease_until());
-  disks_wanted_since_.reset();
 }
 
 // The spare's disk may be no better, so this is not tried often.

@@ -19,7 +19,8 @@
 #include "protocol/link/status.h"
 #include "protocol/link/switchover.h"
 #include "protocol/lockstep/comparator.h"
-#include "protocol/membership/canvass.h"
+#include "protocol/membership/arbiter_session.h"
+#include "protocol/membership/testimony.h"
 
 namespace abreast::replica {
 
@@ -73,6 +74,7 @@ struct Replica {
   AnswerGuard answer_guard{clocks};
   Outflow outflow{health.path_probe};
   Pacer pacer{settings.drains_fast ? tuning::kFastPaceOverLoad : tuning::kPaceOverLoad};
+  Seats seats{environment, settings, clocks};
   uint64_t last_request_id = 0;
   Time primary_heard_at{};             // before the last takeover; in a switchover, its cut
   std::optional<uint64_t> join_epoch;  // see Node::join_only_in()
@@ -85,6 +87,7 @@ struct Replica {
   std::optional<InheritedLink> inherited_link;  // only while one role is replaced by the next
   bool hands_on_table = false;                  // likewise: `comparator` is of use to the next
   bool took_over_from_stuck_guest = false;      // likewise
+  bool guest_is_at_rest = false;                // likewise, of a standby that is stale
   bool guest_has_never_run = false;             // likewise, of a joiner whose guest is sound
   InputQueue input_queue;
   uint64_t replayed_segments = 0;
@@ -119,7 +122,6 @@ struct Replica {
   std::optional<uint64_t> restart_tried_in;
   std::optional<uint64_t> roll_called_in;  // once, or a state that can't answer would bar a restart
   Time replaced_for_disk_at = Time::min();
-  Canvass canvass{environment, settings, clocks, last_request_id, session};
 };
 
 enum class RoleName { kSpare, kStandby, kBackup, kPrimary };
@@ -167,6 +169,7 @@ class Role {
   virtual void on_testimony(const Testimony& /*testimony*/) {}
 
   virtual void testify(Testimony& /*own*/) const {}
+  virtual void stand(Standing& /*standing*/) const {}
 
   // Its state is about to be revived. False if it has none.
   virtual bool prepare_to_revive() { return false; }
@@ -197,10 +200,7 @@ class Role {
   std::optional<RoleName> successor() const { return successor_; }
 
   void end_for_restart() { become(RoleName::kSpare, "An operator restarts the server."); }
-  void yield_to_disk() {
-    become(RoleName::kSpare,
-           "The service has returned from the partner's disk, which had a later state.");
-  }
+  void end_as_stale() { become(RoleName::kSpare, "This replica's state is stale."); }
 
  protected:
   void become(RoleName role, const std::string& why) {

@@ -37,6 +37,7 @@ static void give_up_place(Replica& replica) {
   replica.environment.hang_up();
   replica.switchover.fail("this replica lost its place in the pair");
   replica.session.reset();
+  replica.seats.drop_claim();
   replica.guest.reset();
   replica.kept_guest.reset();
   replica.forget_spare();
@@ -50,7 +51,11 @@ static void give_up_place(Replica& replica) {
   replica.follower.forget();
 }
 
-Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_request_id + 1) {
+Spare::Spare(Replica& replica)
+    : Role(replica),
+      is_standby_(std::exchange(replica.guest_is_at_rest, false)),
+      first_request_id_(replica.last_request_id + 1) {
+  if (is_standby_) return;
   give_up_place(replica);
   replica.self = {replica.settings.name, replica.settings.link_address,
                   random_number(replica.environment), replica.settings.host};
@@ -102,7 +107,6 @@ bool Spare::is_fed_without_arbiter() const {
 // A spare learns of a place only from the arbiter. If its source hears that and it doesn't, the
 // pair must not count on it. Its copy stays, and the arbiter's next answer has it fed again.
 void Spare::on_testimony(const Testimony& testimony) {
-  recovery_.on_testimony(testimony);
   if (is_fed_without_arbiter() && testimony.witness == call_->source && testimony.is_protected)
     on_link_down("this machine can't reach etcd, and so could not join");
 }
@@ -110,15 +114,34 @@ void Spare::on_testimony(const Testimony& testimony) {
 void Spare::recover() {
   recovery_.advance();
   if (!recovery_.note().empty()) set_note(recovery_.note());
+  if (recovery_.step() == Recovery::Step::kWon) {
+    return become(RoleName::kPrimary, fmt::format("Serving from this machine's disk, in epoch {}.",
+                                                  replica_.session->record().epoch));
+  }
   if (recovery_.step() == Recovery::Step::kFailed)
     return become(RoleName::kSpare, "Starting another guest.");
-  if (recovery_.step() != Recovery::Step::kReady || !replica_.guest) return;
+  if (is_standby_ && !replica_.seats.primary_is_lost())
+    return become(RoleName::kStandby, "A primary is heard again.");
+  if (recovery_.step() == Recovery::Step::kReady && replica_.guest) load();
+}
+
+void Spare::load() {
   const ServiceDescription& service = recovery_.service();
-  if (guest_is_overwritten_)
-    return become(RoleName::kSpare, "Throwing away the copy, to load the service from the disk.");
-  // The next spare's guest is of that release from its start.
-  if (!takes_up_release(service.fingerprint, "") || guest_is_overwritten_) return;
-  if (starts_guest_like(service.fingerprint, replica_.settings.mode)) return;
+  const bool keeps_guest =
+      recovery_.needs_present_guest() &&
+      replica_.environment.guest_release().can_stand_for(service.fingerprint.release);
+  if (keeps_guest && std::exchange(is_standby_, false)) {
+    give_up_place(replica_);
+    replica_.guest.emplace(replica_.environment, replica_.environment, replica_.secret,
+                           replica_.settings.max_connections);
+  }
+  if (!keeps_guest) {
+    if (guest_is_overwritten_ || is_standby_)
+      return become(RoleName::kSpare, "Throwing away the copy, to load the service from the disk.");
+    // The next spare's guest is of that release from its start.
+    if (!takes_up_release(service.fingerprint, "") || guest_is_overwritten_) return;
+    if (starts_guest_like(service.fingerprint, replica_.settings.mode)) return;
+  }
   if (auto obstacle = obstacle_to_twin(service.fingerprint, replica_.settings.mode))
     return recovery_.refuse(
         fmt::format("This machine cannot run what it has stored: {}.", *obstacle));
@@ -136,41 +159,24 @@ void Spare::read_record() {
   const uint64_t id = ++replica_.last_request_id;
   const std::optional<uint64_t> permit = replica_.environment.permit();
   if (std::exchange(permit_, permit) != permit) first_read_with_permit_ = id;
-  first_read_with_notices_ =
-      recovery_.wants_notices() ? std::min(first_read_with_notices_, id) : UINT64_MAX;
-  replica_.environment.ask_arbiter(
-      {.id = id, .wants_notices = permit || recovery_.wants_notices()});
+  replica_.environment.ask_arbiter({.id = id});
 }
 
 void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   if (reply.id < first_request_id_) return;
-  if (recovery_.on_reply(reply)) {
-    if (recovery_.step() != Recovery::Step::kWon) return;
-    return become(RoleName::kPrimary, fmt::format("Serving from this machine's disk, in epoch {}.",
-                                                  replica_.session->record().epoch));
-  }
   if (reply.outcome == ArbiterReply::Outcome::kUnknown) return set_note("The arbiter is silent.");
   arbiter_heard_at_ = replica_.clocks.awake;
-  const std::optional<Record> last = std::exchange(record_, decode_record(reply.text.value_or("")));
-  const std::optional<Record>& seen = replica_.canvass.latest_seen();
-  if (!record_ && seen && !seen->disks.empty()) {
-    return set_note(
-        "The arbiter no longer has the record of this pair: run `abreast restore-record` on its "
-        "primary. If no machine is one, start them all and run it on any: the disks have the "
-        "state.");
-  }
+  const std::optional<Record> found = decode_record(reply.text.value_or(""));
+  if (found) is_standby_ ? replica_.seats.learn(*found) : replica_.seats.follow(*found);
+  recovery_.on_reply(reply);
+  if (recovery_.step() >= Recovery::Step::kWon) return recover();
+  record_ = replica_.seats.record();
   if (!record_) {
     return set_note(
-        replica_.canvass.acquaintances().empty()
-            ? "The arbiter has no record of this pair: run `abreast restore-record` on its "
-              "primary, "
-              "if it has one, or `abreast create` for a new service."
-            : "The arbiter no longer has the record of this pair: run `abreast restore-record` on "
-              "its primary. If no machine is one, see the runbook.");
+        "The arbiter has no record of this pair. If it has a primary, that will put the record "
+        "back. For a new service, run `abreast create`.");
   }
-  replica_.canvass.meet(*record_, /*is_in_use=*/record_ == last && reply.version > version_);
-  recovery_.on_record(*record_, reply, reply.id >= first_read_with_notices_);
-  if (permit_ && reply.id >= first_read_with_permit_) forget_void_permit(*record_, reply);
+  if (permit_ && reply.id >= first_read_with_permit_) forget_void_permit(*record_);
   if (std::exchange(version_, reply.version) != reply.version) written_at_ = replica_.clocks.now;
   if (is_being_fed() && call_->source != record_->backup) hang_up();
   if (call_ && !call_->source && call_->epoch < record_->epoch) hang_up();
@@ -182,20 +188,30 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   if (recovery_.service_is_down() && record_->disks.size() > 1 &&
       record_->disk_of(replica_.settings.name) == nullptr && copy_advanced_at_ == Time::min())
     defers_to_disk_until_ = replica_.clocks.now + kOtherDiskJoinsWithin;
-  if (recovery_.service_is_down() || recovery_.is_under_way()) return;
+  if (recovery_.service_is_down() || recovery_.is_under_way() || is_standby_) return;
+  if (found != record_ && (!found || record_->epoch == 0)) {
+    return set_note(
+        "The arbiter no longer has the record of this pair. Its primary puts that back. If no "
+        "machine is one, see the runbook.");
+  }
   if (awaits_release()) return;
   if (replica_.guest && (!call_ || is_being_fed())) look_for_place(*record_, reply.version);
 }
 
-// A rollback of the arbiter could bring back the record that the permit was given for. If one has,
-// the replicas that came after that record have found it, and say so.
-void Spare::forget_void_permit(const Record& record, const ArbiterReply& reply) {
-  const auto is_of_later_history = [&](const std::string& text) {
-    const std::optional<Testimony> notice = decode_testimony(text);
-    return notice && notice->record && notice->found == record && !record.replaces(*notice->record);
-  };
-  const bool is_awaited = record.lineage == permit_ && record.epoch == 0 &&
-                          std::ranges::none_of(reply.notices, is_of_later_history);
+bool Spare::hears_other_history(const Record& record) const {
+  const Acquaintances& acquaintances = replica_.seats.acquaintances();
+  return std::ranges::any_of(acquaintances.all(), [&](const auto& each) {
+    const Word* word = acquaintances.heard(each.second);
+    return word != nullptr && word->stance.is_replica() &&
+           word->stance.record.lineage != record.lineage &&
+           !record.replaces({word->stance.record.lineage, word->stance.record.restoration});
+  });
+}
+
+// A rollback of the arbiter could bring back the record that the permit was given for.
+void Spare::forget_void_permit(const Record& record) {
+  const bool is_awaited =
+      record.lineage == permit_ && record.epoch == 0 && !hears_other_history(record);
   if (is_awaited || replica_.environment.permit() != permit_) return;
   replica_.environment.started_empty();
   replica_.environment.log("This machine is no longer to start the service empty: it has gone on.");
@@ -208,18 +224,17 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     start_empty(record, version);
   } else if (record.epoch == 0 && names_us) {
     set_note(
-        "This machine has no permit to start the service empty. If etcd has been rolled back, run "
-        "`abreast restore-record` on the primary. If no machine is one, `abreast create "
-        "--discard-state` gives a new permit.");
+        "This machine has no permit to start the service empty. If etcd has been rolled back, start "
+        "the other machines. If none has the state, `abreast create --discard-state` gives a new "
+        "permit.");
   } else if (names_us && record.standby) {
     set_note(fmt::format("Waiting for {} to take over.", record.standby->name));
   } else if (names_us && !record.backup && !record.disks.empty()) {
     set_note("This machine was the last primary. Waiting to see whether the service is down.");
   } else if (names_us && !record.backup) {
     set_note(
-        "The service's state was only on this machine, and is lost, unless etcd has been rolled "
-        "back: then run `abreast restore-record` on the primary. If no machine is one, `abreast "
-        "create --discard-state` starts it empty.");
+        "The service's state was only on this machine, and is lost, unless a machine that is "
+        "silent has it. If none has, `abreast create --discard-state` starts it empty.");
   } else if (record.epoch == 0) {
     set_note(fmt::format("Waiting for {} to start the service.", record.primary.name));
   } else if (record.backup) {
@@ -300,7 +315,7 @@ void Spare::start_empty(const Record& record, int64_t version) {
   environment.seed_guest();
   replica_.history.clear();
   replica_.service_clock.start(environment, replica_.clocks.now);
-  replica_.session.emplace(environment, environment, replica_.clocks, replica_.last_request_id,
+  replica_.session.emplace(environment, replica_.seats, replica_.clocks, replica_.last_request_id,
                            replica_.self, record, version);
   become(RoleName::kPrimary, "Starting the service empty, as the operator has allowed.");
 }
@@ -438,7 +453,7 @@ bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
   replica_.secret = welcome.secret;
   replica_.history = welcome.history;
   replica_.meet_partner(welcome.terms);
-  replica_.session.emplace(environment, environment, replica_.clocks, replica_.last_request_id,
+  replica_.session.emplace(environment, replica_.seats, replica_.clocks, replica_.last_request_id,
                            replica_.self, welcome.record, welcome.version);
   become(RoleName::kBackup, fmt::format("Joining {} in epoch {}.", primary, epoch));
   return true;
@@ -458,7 +473,6 @@ bool Spare::on_feed_offer(const FeedOffer& offer, uint64_t epoch) {
   unlike_pair_.reset();
   guest_is_overwritten_ = true;
   replica_.other_spare_fed_at = Time::min();
-  replica_.canvass.note_feed();
   call_->stage = Call::Stage::kFed;
   call_->heard_at = replica_.clocks.now;
   replica_.environment.log(fmt::format("Being fed by {}.", source));

@@ -11,7 +11,8 @@ namespace abreast::replica {
 
 class Spare : public Role {
  public:
-  // Throws away whatever the replica had, and starts a new guest.
+  // Throws away whatever the replica had, and starts a new guest. But a stale standby whose guest is
+  // at rest keeps all until it can load a later state, and stands by again if its primary is back.
   explicit Spare(Replica& replica);
 
   Time advance() override;
@@ -33,9 +34,10 @@ class Spare : public Role {
   void on_arbiter_reply(const ArbiterReply& reply) override;
   void on_testimony(const Testimony& testimony) override;
   void testify(Testimony& own) const override { recovery_.testify(own); }
+  void stand(Standing& standing) const override { recovery_.stand(standing); }
   bool may_resume() const override;
   bool resume() override;
-  bool may_end() const override { return true; }
+  bool may_end() const override { return !replica_.seats.is_relied_on(); }
   void describe(Status& status) const override;
 
  private:
@@ -53,7 +55,8 @@ class Spare : public Role {
   Duration read_every() const;
   void read_record();
   bool is_fed_without_arbiter() const;
-  void forget_void_permit(const Record& record, const ArbiterReply& reply);
+  void forget_void_permit(const Record& record);
+  bool hears_other_history(const Record& record) const;
   void look_for_place(const Record& record, int64_t version);
   void look_for_feed(const Record& record);
   std::string note_on_pair(const Record& record) const;
@@ -71,10 +74,11 @@ class Spare : public Role {
   Warmth warmth() const;
   void start_empty(const Record& record, int64_t version);
   void recover();
+  void load();
   void set_note(const std::string& note);
 
-  Recovery recovery_{replica_};
-  uint64_t first_read_with_notices_ = UINT64_MAX;
+  bool is_standby_;
+  Recovery recovery_{replica_, is_standby_};
   std::optional<Record> record_;
   int64_t version_ = 0;
   Time written_at_{};  // when the version was first seen

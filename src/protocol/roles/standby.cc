@@ -9,7 +9,6 @@ namespace {
 
 // Less often than its primary, or it would take that for dead.
 constexpr Duration kTouchEvery = 60ms;
-constexpr int kWritesMissedByTheDead = 6;
 constexpr Duration kWelcomeComesWithin = 4s;
 constexpr Duration kDialEvery = 300ms;
 constexpr Duration kGuestParksWithin = 2s;
@@ -42,9 +41,10 @@ Time Standby::advance() {
     become(RoleName::kSpare,
            fmt::format("{} has gone on without this replica.", record.primary.name));
   } else if (winner_is_silent()) {
-    claim();
-  } else if (may_rejoin()) {
-    rejoin();
+    session_.is_stale() ? catch_up() : claim();
+  } else {
+    session_.withdraw_claim();
+    if (may_rejoin()) rejoin();
   }
   if (successor()) return now;
   if (is_calling_ && now > dialled_at_ + kWelcomeComesWithin) hang_up();
@@ -54,13 +54,21 @@ Time Standby::advance() {
 }
 
 bool Standby::winner_is_silent() const {
-  return session_.lonely_writes() >= kWritesMissedByTheDead;
+  return replica_.seats.primary_is_lost();
 }
 
 // The record may name it as the backup, if it was enrolled just as it gave up a join.
 void Standby::claim() {
-  if (session_.swapping() || session_.trust() != ArbiterSession::Trust::kSound) return;
+  if (session_.swapping() || !session_.arbiter_answers()) return;
   session_.swap(replica_.eviction("the primary was silent"));
+}
+
+// A keeper has what its guest lacks. An install needs that parked.
+void Standby::catch_up() {
+  if (!guest_is_at_rest() && !guest_is_stuck()) return bring_guest_to_rest();
+  hang_up();
+  replica_.guest_is_at_rest = guest_is_at_rest();
+  become(RoleName::kSpare, "The primary is lost, and has released more than this guest has.");
 }
 
 // A warm spare goes first, since this may be the machine that is at fault.

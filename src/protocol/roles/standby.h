@@ -29,6 +29,7 @@ class Standby : public Role {
  private:
   bool winner_is_silent() const;
   void claim();
+  void catch_up();
   bool may_rejoin() const;
   void rejoin();
   bool guest_is_at_rest() const {

@@ -1,0 +1,117 @@
+#include "protocol/seats/voting.h"
+
+#include <tuple>
+
+namespace abreast::replica {
+namespace {
+
+// A replica is a party to the dispute, so it leaves the choice to the third seat for this long.
+constexpr Duration kThirdChoosesWithin = 150ms;
+
+bool is_safe(const Table& table, const Stance& theirs) {
+  const Stance& ours = table.own.stance;
+  return ours.may_vote() && theirs.may_vote() && table.lists(theirs.seat_id) &&
+         theirs.claim.restoration == table.record.restoration &&
+         theirs.claim.term() > ours.promised.term() &&
+         theirs.claim.epoch >= first_free_epoch(table, theirs.claim.claimant) &&
+         theirs.claimed_state >= std::max(table.own.stock.furthest(), table.floor()) &&
+         // Its disk's word would clear that primary's commits after the vote.
+         (ours.place != Place::kJoiner || theirs.place == Place::kPrimary) &&
+         (ours.is_undecided == 0 || theirs.is_replica());
+}
+
+bool rival_has_turn(const Table& table, const Word& claimant, Duration promise_age) {
+  const Stance& ours = table.own.stance;
+  if (ours.claim_has_vote != 0) return true;
+  if (!ours.promised.is_beyond(ours.record) || promise_age >= kClaimantsTurn) return false;
+  return std::ranges::any_of(table.acquaintances.all(), [&](const auto& each) {
+    const Word* word = table.acquaintances.heard(each.second);
+    return word != nullptr && word != &claimant && word->stance.claim == ours.promised;
+  });
+}
+
+bool third_could_choose(const Table& table, const Word& claimant) {
+  return std::ranges::any_of(table.record.seats, [&](const Seat& seat) {
+    const Word* word = table.sitting_in(seat);
+    return word != nullptr && word != &claimant && word->stance.may_vote() &&
+           word->stance.claim.claimant == 0 && !word->stance.is_replica();
+  });
+}
+
+bool outranks(const Word& one, const Word& other) {
+  return std::tie(one.stance.place, one.stance.claimed_state, other.name) >
+         std::tie(other.stance.place, other.stance.claimed_state, one.name);
+}
+
+}  // namespace
+
+Memory memory_by_hearing(const Table& table) {
+  const Record& record = table.record;
+  const auto has_heard = [&](const std::string& name) {
+    return name == table.own.name || table.acquaintances.named(name) != nullptr;
+  };
+  if (!has_heard(record.primary.name) || (record.backup && !has_heard(record.backup->name)))
+    return Memory::kInDoubt;
+  return std::ranges::all_of(record.seats, has_heard, &Seat::name) ? Memory::kSure : Memory::kCold;
+}
+
+uint64_t first_free_epoch(const Table& table, uint64_t claimant) {
+  uint64_t first = table.record.epoch + 1;
+  const auto pass = [&](const Stance& stance) {
+    if (stance.record.lineage != table.record.lineage ||
+        stance.promised.restoration != table.record.restoration)
+      return;
+    first = std::max(first, stance.promised.epoch + (stance.promised.claimant == claimant ? 0 : 1));
+  };
+  pass(table.own.stance);
+  for (const auto& [address, each] : table.acquaintances.all()) {
+    if (each.word) pass(each.word->stance);
+  }
+  return first;
+}
+
+bool may_vote_for(const Table& table, const Acquaintance& claimant, Duration claim_age,
+                  Duration promise_age) {
+  const Word* word = table.in_step(&claimant);
+  if (word == nullptr || word->stance.claim.claimant == 0 || !is_safe(table, word->stance))
+    return false;
+  if (!word->stance.is_replica() && !primary_is_lost(table)) return false;
+  if (rival_has_turn(table, *word, promise_age)) return false;
+  const Stance& ours = table.own.stance;
+  const bool is_claiming = ours.claim.claimant != 0;
+  if ((ours.is_replica() || is_claiming) && claim_age < kThirdChoosesWithin &&
+      third_could_choose(table, *word))
+    return false;
+  return !is_claiming || outranks(*word, table.own);
+}
+
+const Word* find_voter(const Table& table) {
+  const Stance& ours = table.own.stance;
+  for (const Seat& seat : table.record.seats) {
+    const Word* voter = table.sitting_in(seat);
+    if (voter != nullptr && voter->stance.may_vote() &&
+        voter->stance.synced_promise == ours.claim && voter->stance.promised == ours.claim &&
+        voter->stock.furthest() <= ours.claimed_state)
+      return voter;
+  }
+  return nullptr;
+}
+
+// The primary's own commits show nothing, since it may never have cleared them.
+bool is_proven_stale(const Table& table) {
+  const store::Position& state = table.own.stance.claimed_state;
+  if (std::max(table.own.stock.last_commit(), table.floor()) > state) return true;
+  return !table.own.stance.is_replica() &&
+         std::ranges::any_of(table.record.seats, [&](const Seat& seat) {
+           const Word* word = table.sitting_in(seat);
+           return word != nullptr && word->stock.tail.last() > state;
+         });
+}
+
+bool primary_is_lost(const Table& table) {
+  const Word* primary = table.holder_of(Place::kPrimary);
+  return (primary == nullptr || primary->stance.is_stalled != 0) &&
+         table.holder_of(Place::kBackup) == nullptr;
+}
+
+}  // namespace abreast::replica
