@@ -16,7 +16,6 @@ constexpr Duration kArbiterLeaseLasts = 750ms;
 constexpr Duration kPairingLeaseLasts = 250ms;
 constexpr Duration kLongestLease = 600ms;
 // What two disks had cleared may leave for as long as a lease from before the strike lasts.
-constexpr Duration kOutputOfTwoDisksHasLeftAfter = kLongestLease + 20ms;
 constexpr uint32_t kLongestStreamBytes = 1 << 19;
 constexpr Duration kOldestFreshStamp = 20ms;
 // Each change of primary may cost the link's delay, so dozens of switchovers are allowed more.
