@@ -89,10 +89,6 @@ void SeatEnvironment::ask_machine(uint64_t id, const std::string& address) {
 std::optional<std::pair<uint64_t, io::EtcdReply>> SeatEnvironment::take_arbiters_reply(
     replica::Node& node) {
   while (auto reply = etcd_.poll()) {
-    const std::string& cluster = reply->second.cluster;
-    const bool is_another = !cluster.empty() && cluster != etcd_cluster_ &&
-                            !std::exchange(etcd_cluster_, cluster).empty();
-    if (is_another || reply->second.is_restored.value_or(false)) node.on_arbiter_replaced();
     if (!stop_watch_.on_reply(reply->first, reply->second, node.record(), Clock::now()))
       return reply;
   }

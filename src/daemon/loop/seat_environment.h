@@ -74,7 +74,6 @@ class SeatEnvironment : public replica::Environment {
   Doorbell doorbell_;
   WallClockReader wall_clock_;
   io::EtcdWorker etcd_;
-  std::string etcd_cluster_;  // that last answered
   StopWatch stop_watch_{config_, etcd_};
   io::LinkBroker broker_;
   replica::Node* hearer_ = nullptr;  // during deliver_seat_messages()
