@@ -432,6 +432,8 @@ inline constexpr uint64_t kMiscomparesInBurst = 50;
 inline constexpr Duration kMiscomparesAreForgottenAfter = 10s;
 // So a disk's failure shows in an idle service too, and the stored clock is never far behind.
 inline constexpr Duration kIdleSaveEvery = 1s;
+// After a failure all of this goes to a keeper before any answer leaves.
+inline constexpr uint64_t kMostBytesSinceAnchor = 8 << 20;
 // A disk is slow once it has been late for so long. The time is forgiven at that rate, and until
 // all of it has been, the disk stays slow.
 inline constexpr Duration kDiskIsLateAfter = 100ms;

@@ -27,6 +27,7 @@ struct Status {
   std::string note;
   bool has_unsaved_order = false;  // of an operator's
   bool uses_input_log = false;     // on the primary: answers wait for that, and for no checkpoint
+  std::string keeper;              // likewise: the machine that keeps its commits just now, if any
   bool record_lost = false;
   Duration arbiter_silent_for{};
   std::optional<Duration> longest_silence;

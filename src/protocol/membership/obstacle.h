@@ -64,10 +64,10 @@ inline constexpr std::array<ObstacleWords, 17> kObstacleWords = {{
      "The backup loses frames on the clients' network, and the primary does not, so clients would "
      "suffer after a takeover. Check its card, its cable and its port on the switch."},
     {"backup_on_trial", "The pair has been unable to keep a backup, and this one has yet to last."},
-    {"disk_catching_up", "One replica's disk has yet to catch up, so only the other's counts."},
+    {"disk_catching_up", "One replica's disk has yet to catch up, so a keeper stands in."},
     {"disk_struck",
-     "One replica's disk is slow, full or failing, so only the other's counts. If that machine is "
-     "lost in a power cut, so is the state."},
+     "One replica's disk is slow, full or failing, so a keeper stands in. If another machine fails "
+     "too, no answer can leave."},
     {"backup_fails_server",
      "The backup's machine has lately failed the server where the primary's has not, so the server "
      "may fail after a takeover. Check its disks and mounts. Its log names the file."},
@@ -76,8 +76,8 @@ inline constexpr std::array<ObstacleWords, 17> kObstacleWords = {{
      "a "
      "thread may have hung on the primary. If the server works as it should, restart the backup."},
     {"replica_without_storage",
-     "One replica has no storage, so after the other's loss no answer could leave until that was "
-     "back. Give both machines the same storage.mode."},
+     "One replica has no storage, so a power cut would leave only one disk with the state. Give both "
+     "machines the same storage.mode."},
     {"certificate_expired",
      "A replica's certificate for the link or for etcd has expired, so it could make no new "
      "connection after a failure. Renew it."},

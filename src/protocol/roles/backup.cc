@@ -15,6 +15,7 @@ Backup::Backup(Replica& replica)
     : Role(replica),
       guest_(*replica.guest),
       epoch_(replica.session->record().epoch),
+      term_(term_of(replica.session->record())),
       primary_(replica.session->record().primary),
       comparator_(replica.inherited_link ? *replica.comparator
                                          : replica.comparator.emplace(
@@ -24,6 +25,7 @@ Backup::Backup(Replica& replica)
       heard_at_(replica.clocks.awake) {
   replica.egress.silence();
   replica.outflow.direct_to(*this);
+  replica.outflow.gate().open_through(0);
   if (replica.settings.shared_mac) replay_log_.emplace(random_number(replica.environment));
   replica.health.shared_mac.copies.reset();
   replica.crash_trial.dismiss();
@@ -80,7 +82,8 @@ bool Backup::on_message(const Message& message) {
     return true;
   }
   if (const auto* clearance = std::get_if<Clearance>(&message.body)) {
-    clearance_ = *clearance;
+    durability_.on_clearance(*clearance);
+    has_clearance_ = true;
     keep_disk();
     return true;
   }
@@ -331,9 +334,11 @@ void Backup::meet_cut(const Cut& cut) {
   releaser_.set_mode(cut.twin_rests != 0 ? Mode::kPeriodic : replica_.settings.mode);
   installer_.install(reason, [&] {
     releaser_.adopt_resets();
-    replica_.disk.describe(replica_.session->record(), cut, guest_);
+    replica_.disk.describe(term_, cut, guest_);
   });
   replica_.disk.on_given();
+  passed_.clear();
+  durability_.on_twin_has(cut.batch);
   send(Confirm{});
   start_from(cut.batch);
   for (const auto& [waited_ns, bytes] : std::exchange(early_input_, {})) {
@@ -361,7 +366,8 @@ bool Backup::undoes_drift(const Cut& cut) const {
 }
 
 void Backup::pass(const Cut& cut) {
-  replica_.disk.describe_aside(replica_.session->record(), cut, guest_, installer_.pass());
+  replica_.disk.describe_aside(term_, cut, guest_, installer_.pass());
+  passed_.push_back(cut.batch);
   guest_.resume();
   releaser_.pass_cut();
   go_on_comparing();
@@ -370,6 +376,8 @@ void Backup::pass(const Cut& cut) {
 void Backup::keep_aside() {
   replica_.disk.give_aside();
   installer_.keep_aside();
+  durability_.on_twin_has(passed_.front());
+  passed_.pop_front();
   send(Confirm{});
   // The primary takes that for the end of any need, but the twins may have differed since the cut.
   reported_.needs_checkpoint = 0;
@@ -397,7 +405,7 @@ void Backup::start_from(uint64_t batch) {
 
 void Backup::go_on_comparing() {
   // Together with what follows the cut, the rest would have to wait for the next checkpoint.
-  if (clearance_) release_output();
+  if (durability_.holds_output()) release_output();
   releaser_.compare_kept();
 }
 
@@ -418,15 +426,10 @@ void Backup::seal_log() {
 
 void Backup::keep_disk() {
   if (stance_ != Stance::kPromoted) seal_log();
-  if (!clearance_) return;
-  Saved saved = replica_.disk.saved();
-  saved.log_needs = input_log_.needs_checkpoint_of();
-  replica_.disk.set_awaited(clearance_->awaits_backups_disk != 0);
-  // The primary's log knows nothing of the gaps that comparing has made in this one.
-  const uint64_t by_checkpoint = clearance_->through(saved.position.batch);
-  const uint64_t by_log =
-      std::min(clearance_->with_backups_log, input_log_.synced_through(by_checkpoint));
-  replica_.outflow.gate().open_through(std::max(by_checkpoint, by_log));
+  if (!has_clearance_) return;  // after a switchover, the primary must be the first to speak
+  const Saved saved = durability_.follow(term_);
+  replica_.seats.note_cleared(durability_.cleared());
+  replica_.outflow.gate().open_through(durability_.safe_through());
   if (std::exchange(reported_saved_, saved) != saved) send(saved);
 }
 

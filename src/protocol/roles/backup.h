@@ -6,7 +6,7 @@
 #include "protocol/datapath/installer.h"
 #include "protocol/datapath/releaser.h"
 #include "protocol/datapath/replay_log.h"
-#include "protocol/durable/input_log.h"
+#include "protocol/durable/durability.h"
 #include "protocol/flow/copier_watch.h"
 #include "protocol/flow/input_codec.h"
 #include "protocol/roles/role.h"
@@ -140,12 +140,15 @@ class Backup : public Role, private lockstep::Outlet {
 
   Guest& guest_;
   const uint64_t epoch_;
+  const store::Term term_;
   const Member primary_;
 
   lockstep::Comparator& comparator_;
   InputDecoder input_decoder_;
   Installer installer_;
   InputLog input_log_{replica_.environment, replica_.disk, replica_.settings.logs_input};
+  Durability durability_{replica_.environment, replica_.settings, replica_.clocks, replica_.disk,
+ input_log_};
   Releaser releaser_{comparator_, replica_.recent_resets, replica_.clocks, replica_.settings.mode,
                      input_log_.is_on() ? &input_log_ : nullptr};
   // What follows the cut that will wake the guest, with how long it had waited. The guest must not
@@ -187,7 +190,8 @@ class Backup : public Role, private lockstep::Outlet {
   std::optional<Record> exchange_asked_of_;  // what a switchover's swap expects
   Stance stance_ = Stance::kAgreeing;
 
-  std::optional<Clearance> clearance_;
+  std::deque<uint64_t> passed_;  // the batches of the cuts whose checkpoints are yet to come
+  bool has_clearance_ = false;
   std::optional<Saved> reported_saved_;
 
   wire::Consumed consumed_;  // the guest's latest

@@ -25,7 +25,7 @@ Primary::Primary(Replica& replica)
       founding_(session_.record().epoch == 0),
       has_listened_(!founding_ && session_.record().reason != kRestartedReason),
       knows_table_(replica.hands_on_table) {
-  replica.outflow.direct_alone_to(replica.egress);
+  replica.outflow.direct_to(replica.egress);
   update_clearance();
   // The table may show what the last primary never let leave.
   if (!replica.inherited_link) replica.outflow.gate().cover(first_batch_);
@@ -207,7 +207,7 @@ Time Primary::release() {
 // Clients wait for whatever is left of it at a joiner's first cut.
 void Primary::copy_table_ahead() {
   if (replica_.clocks.now < next_table_copy_ ||
-      (controller_.throttles_resync() && !awaits_backup()))
+      (controller_.throttles_resync() && !clients_await_joiner()))
     return;
   next_table_copy_ = replica_.clocks.now + tuning::kTableCopyEvery;
   stream_->send_table(comparator_.copy_more(tuning::kSlotsInTableCopy));
@@ -248,7 +248,7 @@ void Primary::repeat_resets() {
 // Nobody knows how much of what the backup was given has left.
 void Primary::resume_releasing() {
   if (!replica_.outflow.discards()) return;
-  replica_.outflow.direct_alone_to(replica_.egress);
+  replica_.outflow.direct_to(replica_.egress);
   is_releasing_ = true;
   hold_timer_.on_released_through(UINT64_MAX, replica_.clocks.now);
   suspicion_ = {};
@@ -440,7 +440,12 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
 
 void Primary::on_guest_parked() {
   if (save_alone()) return;
-  auto describe = [&] { replica_.disk.describe(session_.record(), last_cut_, guest_); };
+  // The record may have gone on since the last round, and the backup names the commit by the link's.
+  auto describe = [&] {
+    store::Term term = term_of(session_.record());
+    term.epoch = peer_->epoch();
+    replica_.disk.describe(term, last_cut_, guest_);
+  };
   std::optional<Cut> cut = checkpointer_ ? checkpointer_->capture(describe) : std::nullopt;
   if (!cut) return guest_.resume();
   cut->may_be_dying = last_cut_.may_be_dying;
@@ -452,7 +457,7 @@ void Primary::on_guest_parked() {
     stop_releasing();
     controller_.on_paired(peer_->member().value().name);
     replica_.outflow.gate().cover(cut->batch);
-    meet_partners_disk();
+    meet_partners_disk(/*is_in_step=*/false);
   }
   stream_->send_cut(guest_.rewriter().take_changes(), *cut);
 }
@@ -507,7 +512,7 @@ bool Primary::on_message(const Message& message) {
     return true;
   }
   if (const auto* saved = std::get_if<Saved>(&message.body)) {
-    if (replica_.outflow.discards()) disks_.on_partners(*saved);
+    if (replica_.outflow.discards()) durability_.on_partners(*saved);
     return true;
   }
   if (std::holds_alternative<Withdraw>(message.body)) {
@@ -519,6 +524,7 @@ bool Primary::on_message(const Message& message) {
   if (std::holds_alternative<Confirm>(message.body)) {
     const std::optional<uint64_t> batch = checkpointer_->on_confirm(message.checkpoint);
     if (!batch) return false;
+    durability_.on_twin_has(*batch);
     suspicion_.on_confirmed(*batch);
     hold_timer_.on_released_through(*batch, replica_.clocks.now);
     note_released();
@@ -601,7 +607,7 @@ void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
 
 bool Primary::request_checkpoint(Overwrite overwrite) {
   if (checkpointer_) checkpointer_->request(overwrite);
-  save_is_requested_ = replica_.settings.stores;
+  save_is_requested_ = replica_.settings.stores || (!has_cut() && makes_commits());
   return checkpointer_ || save_is_requested_;
 }
 

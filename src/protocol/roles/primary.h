@@ -1,12 +1,12 @@
 // The replica that clients send to. It numbers their input, and streams that and its guest's output
-// to the backup, which compares and releases. While it has no backup it releases by itself. It
+// to the backup, which compares and releases. While it has no backup it releases what a keeper holds. It
 // finds itself a backup, and drops one that fails.
 #pragma once
 
 #include "protocol/datapath/checkpointer.h"
 #include "protocol/datapath/hold_timer.h"
 #include "protocol/datapath/replication_stream.h"
-#include "protocol/durable/input_log.h"
+#include "protocol/durable/durability.h"
 #include "protocol/egress/rto_recovery.h"
 #include "protocol/guards/runaway_guard.h"
 #include "protocol/guards/suspicion.h"
@@ -94,13 +94,13 @@ class Primary : public Role {
   // Storage, in primary_storage.cc.
   void keep_disks();
   void update_clearance();
-  void meet_partners_disk();
+  void meet_partners_disk(bool is_in_step);
   void send_clearance();
-  void change_disks();
   bool may_replace_for_disk() const;
   Time next_save() const;
   Time keep_saving();
-  bool saves_alone() const;
+  bool makes_commits() const;
+  bool saves_alone() const { return !has_cut() && makes_commits(); }
   bool wants_cut_alone() const;
   void cut_alone();
   bool save_alone();
@@ -113,9 +113,8 @@ class Primary : public Role {
   void tell_of_convictions();
   void hand_on(const CrashTrial& trial);
   void foresee_crash(bool handles_fault);
-  // For how long output has waited for the disks, since they last got any further.
-  Duration disk_wait() const { return replica_.clocks.awake - cleared_at_; }
   Obstacle disks_obstacle() const;
+  std::string note_on_wait() const;
   void describe_disks(Status& status) const;
 
   // A deploy, in primary_deploy.cc.
@@ -147,11 +146,16 @@ class Primary : public Role {
   bool awaits_backup() const {
     return replica_.settings.pause_when_alone && !session_.record().backup;
   }
+  // Nor while no keeper is at work.
+  bool clients_await_joiner() const {
+    return !session_.record().backup && durability_.holds_output() &&
+           !durability_.keeper().stands_in() && !durability_.is_alone();
+  }
   void note_spare(const HeartbeatAck& ack);
   bool lets_joiner_cut() const;
   Duration touch_interval() const;
   checkpoint::Throttle resync_throttle() const {
-    return awaits_backup() ? checkpoint::Throttle::kNone : controller_.resync_throttle();
+    return clients_await_joiner() ? checkpoint::Throttle::kNone : controller_.resync_throttle();
   }
   bool started() const { return guest_.consumed() >= first_batch_; }
   // A server that was started anew may yet fail to, and the disks have the old one until a
@@ -219,18 +223,17 @@ class Primary : public Role {
   RunawayGuard runaway_guard_{replica_.environment, replica_.clocks, session_.record(),
                               replica_.settings};
 
-  DiskRoll disks_{replica_.self, guest_.last_fed(), replica_.clocks.now};
   std::optional<Clearance> sent_clearance_;
   InputLog input_log_{replica_.environment, replica_.disk, replica_.settings.logs_input};
+  Durability durability_{replica_.environment, replica_.settings, replica_.clocks, replica_.disk,
+ input_log_};
   MiscompareRate miscompare_rate_;
   wire::Repeats sent_repeats_ = wire::Repeats::kNever;
-  std::optional<Time> disks_wanted_since_;
-  uint64_t cleared_batch_ = 0;
   uint64_t last_orders_batch_ = 0;
-  Time cleared_at_ = replica_.clocks.awake;
   SaveStep save_step_ = SaveStep::kIdle;
   bool save_is_requested_ = false;
   bool is_replacing_backup_ = false;
+  std::string logged_keeper_;
   bool is_listening_ = false;
   bool handles_fault_ = false;
   bool has_handed_on_trial_ = false;

@@ -79,7 +79,7 @@ void Primary::note_spare(const HeartbeatAck& ack) {
   replica_.has_warm_spare |= ack.counts_on_spare != 0;
 }
 
-bool Primary::lets_joiner_cut() const { return awaits_backup() || controller_.lets_joiner_cut(); }
+bool Primary::lets_joiner_cut() const { return clients_await_joiner() || controller_.lets_joiner_cut(); }
 
 // Only once the guest is up, so a server that can't start doesn't use up the operator's word.
 void Primary::claim_first_epoch() {
@@ -145,7 +145,7 @@ void Primary::drop_peer() {
   replica_.environment.hang_up();
   end_save();
   if (checkpointer_) checkpointer_->abandon();
-  disks_.on_partner_gone();
+  durability_.on_partner_gone();
   switchover_phase_ = SwitchoverPhase::kNone;
   replica_.switchover.fail(session_.record().reason);
   resume_releasing();
@@ -182,11 +182,11 @@ std::optional<std::string> Primary::peer_fault() const {
 bool Primary::accepts_link() const {
   if (deploy_.holds_guest() || keeps_way_back()) return false;
   // A new service's resync would stand still until its first checkpoint was on the disk.
-  if (session_.record().disks.empty() && replica_.disk.saved().state == DiskHealth::kCatchingUp)
+  if (first_epoch_ == 0 && replica_.disk.saved().state == DiskHealth::kCatchingUp)
     return false;
   return replica_.settings.mode != Mode::kSolo && !peer_ && !founding_ && !session_.swapping() &&
          !session_.record().backup && session_.trust() == ArbiterSession::Trust::kSound &&
-         (awaits_backup() || (started() && controller_.admits_backup()));
+         (awaits_backup() || (started() && (controller_.admits_backup() || clients_await_joiner())));
 }
 
 void Primary::on_link_up() {
@@ -199,7 +199,6 @@ void Primary::on_link_up() {
 
 void Primary::on_link_down(const std::string& reason) {
   if (peer_) return peer_->lose(reason);
-  if (!replica_.settings.stores) return;
   replica_.environment.log(fmt::format("Cannot save the image: {}.", reason));
   if (deploy_.holds_guest()) give_up_deploy("This machine could not save its checkpoint.");
   deploy_.saver_failed = deploy_.holds_guest();
@@ -207,8 +206,10 @@ void Primary::on_link_down(const std::string& reason) {
 }
 
 void Primary::on_guest_lost(const std::string& how) {
-  if (session_.record().disks.empty() && !session_.record().backup && !session_.record().standby &&
-      !session_.swapping()) {
+  const bool is_only_copy = replica_.settings.mode == Mode::kSolo
+                                ? replica_.disk.saved().position.batch == 0 && first_epoch_ == 0
+                                : first_epoch_ == 0 && durability_.cleared().batch == 0 && !has_cut();
+  if (is_only_copy && !session_.swapping()) {
     return replica_.environment.fail(
         fmt::format("The guest {}, and no backup has its state.", how));
   }
@@ -239,7 +240,7 @@ void Primary::inherit(const InheritedLink& link) {
   comparator_.count_all_as_inherited();
   last_cut_ = link.cut;
   last_cut_at_ = replica_.clocks.now;
-  meet_partners_disk();
+  meet_partners_disk(/*is_in_step=*/true);
   owed_batch_ = wire::Batch::kSwitchedOver;  // nothing was lost, so nothing is sent again
 }
 
@@ -265,7 +266,7 @@ bool Primary::may_switch_over() const {
 
 void Primary::demote_if_still() {
   if (!checkpointer_->stands_still() || session_.swapping() ||
-      disks_.cleared_batch() < std::min(last_cut_.batch, replica_.outflow.gate().covered()))
+      durability_.safe_through() < std::min(last_cut_.batch, replica_.outflow.gate().covered()))
     return;
   rto_recovery_.end();
   note_released();

@@ -118,7 +118,7 @@ void Primary::begin_trial() {
   if (!deploy_.is_captured ||
       (peer_ && checkpointer_->last_confirmed() < checkpointer_->last_cut()))
     return;
-  if (disks_.cleared_batch() < deploy_.batch &&
+  if (durability_.safe_through() < deploy_.batch &&
       replica_.clocks.now < deploy_.stalled_at + kSettlesWithin)
     return;
   deploy_.stage = Stage::kTrying;
@@ -160,7 +160,7 @@ Time Primary::keep_trial() {
 
 void Primary::accept_release() {
   if (!has_cut()) deploy_.checkpoint = 0;
-  if (guest_.consumed() <= deploy_.batch || disks_.cleared_batch() <= deploy_.batch ||
+  if (guest_.consumed() <= deploy_.batch || durability_.safe_through() <= deploy_.batch ||
       (has_cut() && checkpointer_->last_confirmed() < deploy_.checkpoint) ||
       !replica_.egress.has_lease())
     return;

@@ -156,7 +156,7 @@ DeliveryProbe::Situation Primary::delivery_situation() const {
   const Duration transit = unread_for + batcher_.guest_lag() +
                            replica_.health.gateway_probe.queueing() +
                            std::max({peer_->round_trip().recent(), batcher_.backup_lag(),
-                                     checkpointer_->output_wait(), disk_wait()});
+                                     checkpointer_->output_wait(), durability_.wait()});
   return {.now = clocks.awake,
           .backup_may_send = checkpointer_->last_confirmed() > 0 && replica_.egress.has_lease() &&
                              peer_->has_taken_lease() && !paused(),
@@ -204,7 +204,7 @@ Readings Primary::readings() const {
   readings.outruns_joiner = checkpointer_->outruns_joiner();
   readings.checkpoint_wait = checkpointer_->output_wait();
   readings.checkpoint_head_start = checkpointer_->head_start();
-  readings.disks_hold_output = disks_.holds_output();
+  readings.disks_hold_output = durability_.holds_output();
   readings.image_bytes = replica_.environment.delivered_image_bytes();
   readings.copier_has_work = replica_.environment.copier_has_work();
   readings.copier_ran = copier_ran_;

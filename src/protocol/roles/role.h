@@ -32,6 +32,10 @@ struct InheritedLink {
 };
 inline constexpr const char* kLostInSwitchover = "that was during a switchover";
 
+inline store::Term term_of(const Record& record) {
+  return {record.lineage, record.restoration, record.epoch};
+}
+
 // All that outlives a change of role.
 struct Replica {
   Replica(Environment& on, Settings with) : environment(on), settings(std::move(with)) {}
