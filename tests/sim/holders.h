@@ -1,0 +1,45 @@
+// P8 and P7: which machines hold what leaves, by their guests, disks and tails themselves.
+//
+// Nothing excuses a segment. A machine that a fault has robbed since it took a commit counts with
+// what it had then, which is of no help to any later segment.
+#pragma once
+
+#include <functional>
+
+#include "sim/guest.h"
+
+namespace abreast::sim {
+
+class Holders {
+ public:
+  using HasSegment = std::function<bool(const GuestMemory&)>;
+
+  explicit Holders(World& world) : world_(world) {}
+
+  // `sender` releases a segment to that port.
+  void check(const Host& sender, uint16_t port, const HasSegment& has_segment);
+  // Just before a fault takes all that the machine holds, or only its guest.
+  void before_loss(const Host& host, bool is_total);
+  void on_protected() { robbed_.clear(); }
+  // Since the service was last protected. With one, P8 holds the state to be safe.
+  size_t machines_robbed() const { return robbed_.size(); }
+
+ private:
+  struct Past {
+    std::vector<GuestMemory> wholes;
+    std::optional<GuestMemory> tail;
+    store::Position tails_anchor;
+    store::Position commit;  // the last that it had whole
+  };
+  enum class Hold { kNothing, kTail, kWhole };
+
+  std::vector<const GuestMemory*> wholes_of(const Host& host) const;
+  Hold hold_of(const Host& host, const HasSegment& has_segment) const;
+  bool has_base(const Host& keeper, const Host& except) const;
+
+  World& world_;
+  std::array<Past, kMaxMachines> pasts_;
+  std::set<size_t> robbed_;
+};
+
+}  // namespace abreast::sim
