@@ -58,7 +58,7 @@ void Durability::on_partner_gone() {
 void Durability::lead(const Situation& situation) {
   const Record& record = situation.record;
   term_ = {record.lineage, record.restoration, record.epoch};
-  is_paired_ = partners_ && record.backup;
+  is_paired_ = situation.is_paired;
   if (situation.has_joiner || is_paired_) joiner_expected_at_ = clocks_.awake;
   wants_keeper(situation) ? keeper_.advance(record, situation.seats, situation.last_cut)
                           : keeper_.stop();

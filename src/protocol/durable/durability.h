@@ -23,6 +23,7 @@ class Durability {
     bool may_answer_alone = false;  // on an operator's word
     bool makes_commits = false;     // a server that is starting doesn't yet
     bool has_joiner = false;
+    bool is_paired = false;  // the record names the partner
     uint64_t last_cut = 0;
     uint64_t covered = 0;  // see OutputGate
   };
@@ -104,7 +105,7 @@ class Durability {
 
   KeeperChoice keeper_{environment_, clocks_};
   std::optional<Saved> partners_;  // from its first cut on
-  bool is_paired_ = false;         // the record names that partner
+  bool is_paired_ = false;
   bool is_alone_ = false;
   bool grows_tail_ = false;
   bool anchor_is_old_ = false;

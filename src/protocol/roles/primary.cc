@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/check.h"
 #include "protocol/flow/tuning.h"
 
 namespace abreast::replica {
@@ -50,6 +51,23 @@ Primary::Primary(Replica& replica)
   }
 }
 
+void Primary::enter(PartnerStage stage) {
+  ABREAST_CHECK(may_follow(stage, stage_));
+  stage_ = stage;
+}
+
+// In each round, once the record has been acted on.
+void Primary::check_stage() const {
+  using enum PartnerStage;
+  ABREAST_CHECK(peer_.has_value() == (stage_ >= kGreeting));
+  ABREAST_CHECK(checkpointer_.has_value() == (stage_ >= kCopying));
+  ABREAST_CHECK(has_cut() == (checkpointer_ && checkpointer_->last_cut() > 0));
+  // One machine releases at a time.
+  ABREAST_CHECK(partner_releases() == replica_.outflow.discards());
+  // Only a twin that could take over, or an operator, lets output leave without a commit.
+  ABREAST_CHECK(durability_.holds_output() || stage_ >= kEnrolled || durability_.is_alone());
+}
+
 Time Primary::advance() {
   const Clocks& clocks = replica_.clocks;
   Egress& clients = replica_.egress;
@@ -75,6 +93,7 @@ Time Primary::advance() {
   keep_authority();
   if (successor()) return clocks.now;
   keep_disks();
+  check_stage();
   announce();
   if (is_resending()) rto_recovery_.ask_no_sooner_than(clocks.now + replica_.settings.heartbeat);
   rto_recovery_.advance(clocks.now, output_flows());
@@ -91,7 +110,7 @@ Time Primary::advance() {
   if (!deploy_.holds_guest()) issue_input(may_checkpoint);
   if (replica_.crash_trial.is_under_way()) try_next_suspect();
   if (checkpointer_) tell_of_convictions();
-  if (checkpointer_ && !replica_.outflow.discards()) copy_table_ahead();
+  if (stage_ == PartnerStage::kCopying || stage_ == PartnerStage::kCutting) copy_table_ahead();
   if (takes_input()) {
     took_input_at_ = clocks.now;
     next = std::min(next, next_tick());
@@ -100,20 +119,20 @@ Time Primary::advance() {
   if (takeover_ && started() && clients.has_lease()) {
     takeover_->serving(clocks.now, clients.resets_sent());
   }
-  if (switchover_phase_ == SwitchoverPhase::kPaused) demote_if_still();
+  if (stage_ == PartnerStage::kPaused) demote_if_still();
   return std::min(next, release());
 }
 
 // As far as this replica can tell, clients are being answered, by one machine or the other.
 bool Primary::output_flows() const {
-  bool is_released = !replica_.outflow.discards() || !comparator_.has_output() ||
+  bool is_released = !partner_releases() || !comparator_.has_output() ||
                      replica_.clocks.now < released_at_ + tuning::kGuestIsSilentAfter;
   return is_released && replica_.egress.has_lease() &&
          batcher_.guest_stuck_for() < tuning::kGuestIsSilentAfter;
 }
 
 Time Primary::send_heartbeat() {
-  if (is_releasing_ && replica_.outflow.discards())
+  if (is_releasing_ && partner_releases())
     is_releasing_ = !replica_.environment.frames_have_left();
   if (peer_->has_detoured_frames() && replica_.environment.frames_have_left())
     peer_->on_detoured_frames_left();
@@ -194,7 +213,7 @@ void Primary::issue_input(bool may_cut) {
 
 // What a guest is about to send again would otherwise leave twice.
 Time Primary::release() {
-  if (replica_.outflow.discards() || !replica_.egress.has_lease() || is_resending())
+  if (partner_releases() || !replica_.egress.has_lease() || is_resending())
     return Time::max();
   replica_.outflow.flush();
   comparator_.release(replica_.clocks.now);
@@ -220,6 +239,7 @@ void Primary::stop_releasing() {
   const bool holds_some = comparator_.has_output() || !replica_.outflow.gate().empty();
   if (holds_some && !owed_batch_) owed_batch_ = wire::Batch::kResend;
   replica_.outflow.discard();
+  enter(PartnerStage::kReleasing);
   comparator_.release(replica_.clocks.now);
   stream_->send_table(comparator_.summaries());
   if (!owed_batch_) return;
@@ -237,7 +257,7 @@ void Primary::repeat_resets() {
   for (const lockstep::Report& reset :
        replica_.recent_resets.take_repeats(replica_.clocks.now, is_in_use)) {
     replica_.outflow.gate().cover(guest_.consumed() + 1 + reset.batches_ahead);
-    if (replica_.outflow.discards()) {
+    if (partner_releases()) {
       stream_->add({reset});
     } else {
       comparator_.repeat_reset(reset);
@@ -247,7 +267,7 @@ void Primary::repeat_resets() {
 
 // Nobody knows how much of what the backup was given has left.
 void Primary::resume_releasing() {
-  if (!replica_.outflow.discards()) return;
+  if (!partner_releases()) return;
   replica_.outflow.direct_to(replica_.egress);
   is_releasing_ = true;
   hold_timer_.on_released_through(UINT64_MAX, replica_.clocks.now);
@@ -259,7 +279,7 @@ void Primary::resume_releasing() {
 // The backup is getting on. That includes the last round trip's output, which it has yet to see, so
 // resume_releasing() can't rely on the comparator alone.
 void Primary::note_released() {
-  ABREAST_CHECK(replica_.outflow.discards());
+  ABREAST_CHECK(partner_releases());
   comparator_.release(replica_.clocks.now);
   Duration silence = replica_.clocks.now - released_at_;
   if (silence > replica_.settings.peer_timeout) replica_.recent_resets.note_outage(silence);
@@ -297,7 +317,7 @@ bool Primary::wants_packets() {
       controller_.pushes_back() && controller_.guest_off_work_for() < controller_.hold_limit();
   bool wants = (takes_input() && !drains && batcher_.has_room() && !batcher_.full() &&
                 !replica_.crash_trial.is_under_way()) ||
-               switchover_phase_ == SwitchoverPhase::kDemoted;
+               is_demoted();
   if (!wants) {
     replica_.health.gateway_probe.excuse();
     replica_.health.shared_mac.excuse();
@@ -307,7 +327,7 @@ bool Primary::wants_packets() {
 
 void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
                         Duration waited) {
-  if (switchover_phase_ == SwitchoverPhase::kDemoted) [[unlikely]] {
+  if (is_demoted()) [[unlikely]] {
     return peer_->send(0, Relay{next_hop, packet.bytes});
   }
   if (packet.segment.dials() && replica_.crash_trial.offenders().bars(packet.segment.source))
@@ -335,6 +355,7 @@ void Primary::issue_batch(uint8_t flags, Batcher::Brings brings) {
   last_cut_at_ = replica_.clocks.now;
   save_is_requested_ = false;
   if (is_backups_cut) checkpointer_->cut(header, paused());
+  if (is_backups_cut && !has_cut()) enter(PartnerStage::kCutting);
   note_cut_for_deploy();
 }
 
@@ -347,7 +368,7 @@ void Primary::start_checkpointer(Checkpointer::Start start) {
 }
 
 bool Primary::wants_cut() const {
-  if (checkpointer_->last_cut() == 0 && !lets_joiner_cut()) return false;
+  if (!has_cut() && !lets_joiner_cut()) return false;
   // A cut ends the guest's turn, and the input that is left would wait for all of the next.
   if (has_cut() && controller_.takes_turns() && !controller_.pushes_back() &&
       !replica_.input_queue.empty())
@@ -358,7 +379,7 @@ bool Primary::wants_cut() const {
 
 void Primary::cut() {
   if (may_switch_over()) {
-    switchover_phase_ = SwitchoverPhase::kPaused;
+    enter(PartnerStage::kPaused);
     replica_.switchover.pause(replica_.clocks.now);
   }
   // A new build has no twin yet to be judged by.
@@ -383,7 +404,7 @@ void Primary::on_guest_output(const Output& output) {
   // unless it has forgotten the connection.
   bool before_our_time = guest_.consumed() + 1 < first_batch_;
   // What a guest sends again isn't held, so without a lease it is lost and must be asked for anew.
-  bool is_resent = guest_.consumed() + 1 == resend_batch_ && !replica_.outflow.discards();
+  bool is_resent = guest_.consumed() + 1 == resend_batch_ && !partner_releases();
   if (is_resent && !replica_.egress.has_lease() && !owed_batch_) owed_batch_ = wire::Batch::kResend;
   if (!has_listened_ && (output.report.is_datagram() ||
                          (output.report.has(wire::kSyn) && !output.report.has(wire::kAck))))
@@ -397,17 +418,17 @@ void Primary::on_guest_output(const Output& output) {
     runaway_guard_.on_answer();
   }
   replica_.outflow.gate().cover(guest_.consumed() + 1 + output.report.batches_ahead);
-  Time timed_from = replica_.outflow.discards() ? Time{} : replica_.clocks.now;
+  Time timed_from = partner_releases() ? Time{} : replica_.clocks.now;
   const uint64_t fresh = comparator_.fresh_segments();
   // If the backup went, nobody would know which of its datagrams had left. So none is kept.
-  if (!output.report.is_datagram() || !replica_.outflow.discards())
+  if (!output.report.is_datagram() || !partner_releases())
     comparator_.take(lockstep::kPrimary, output.report, output.payload, timed_from);
   if (input_log_.is_on()) {
     if (!output.payload.empty()) miscompare_rate_.on_answer();
     input_log_.on_output(guest_.consumed() + 1, output.report, output.payload,
                          comparator_.fresh_segments() != fresh);
   }
-  if (!replica_.outflow.discards()) return;
+  if (!partner_releases()) return;
   if (!output.payload.empty()) hold_timer_.on_response(guest_.consumed() + 1, replica_.clocks);
   if (output.report.is_drawn != 0 && output.report.has(wire::kSyn))
     replica_.outflow.note_repeated_syn(output.report.tuple.client);
@@ -435,7 +456,7 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   batcher_.primary_consumed(consumed.batch, controller_.longest_guest_lag());
   comparator_.consumed(lockstep::kPrimary, consumed.batch);
   if (checkpointer_) checkpointer_->on_guest_consumed(consumed);
-  if (replica_.outflow.discards()) stream_->end_batch(consumed.batch);
+  if (partner_releases()) stream_->end_batch(consumed.batch);
 }
 
 void Primary::on_guest_parked() {
@@ -452,8 +473,7 @@ void Primary::on_guest_parked() {
   cut->is_in_doubt = runaway_guard_.sound_batch() < cut->batch;
   cut->digests = replica_.environment.guest_digests();
   cut->release = replica_.environment.guest_release().id;
-  bool first = checkpointer_->last_cut() == 1;
-  if (first) {
+  if (stage_ == PartnerStage::kCutting) {
     stop_releasing();
     controller_.on_paired(peer_->member().value().name);
     replica_.outflow.gate().cover(cut->batch);
@@ -480,6 +500,7 @@ bool Primary::on_message(const Message& message) {
     replica_.meet_partner(hello->terms);
     dial_back_.emplace(hello->member);
     replica_.environment.log(fmt::format("Resyncing {}.", hello->member.name));
+    enter(PartnerStage::kCopying);
     start_checkpointer(Checkpointer::Start::kCopying);
     end_save();
     stream_->send_offsets(guest_.rewriter().take_everything());
@@ -499,7 +520,9 @@ bool Primary::on_message(const Message& message) {
     on_ack(*ack);
     // A checkpoint counts as confirmed from when its install begins.
     const uint64_t installing = ack->installs != 0 ? 1 : 0;
-    joiner_has_installed_ |= message.checkpoint > installing;
+    if (stage_ == PartnerStage::kReleasing && message.checkpoint > installing &&
+        checkpointer_->last_confirmed() > 0)
+      enter(PartnerStage::kInstalled);
     return true;
   }
   if (const auto* answer = std::get_if<wire::FileAnswer>(&message.body)) {
@@ -512,7 +535,7 @@ bool Primary::on_message(const Message& message) {
     return true;
   }
   if (const auto* saved = std::get_if<Saved>(&message.body)) {
-    if (replica_.outflow.discards()) durability_.on_partners(*saved);
+    if (partner_releases()) durability_.on_partners(*saved);
     return true;
   }
   if (std::holds_alternative<Withdraw>(message.body)) {
@@ -551,7 +574,7 @@ void Primary::on_ack(const HeartbeatAck& ack) {
   suspicion_.on_backups_word(ack.suspects_primary != 0);
   note_spare(ack);
   way_changes_.note_cause(forces_detour(ack.obstacle));
-  if (changes_way && replica_.outflow.discards() && switchover_phase_ == SwitchoverPhase::kNone &&
+  if (changes_way && partner_releases() && !paused() &&
       way_changes_.calls_for_resend(ack.detours != 0, replica_.clocks.awake)) {
     owed_batch_ = owed_batch_.value_or(0) | wire::Batch::kResend;
   }

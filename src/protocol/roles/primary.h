@@ -13,6 +13,7 @@
 #include "protocol/health/dial_back.h"
 #include "protocol/health/parting.h"
 #include "protocol/health/way_changes.h"
+#include "protocol/roles/partner_stage.h"
 #include "protocol/roles/role.h"
 
 namespace abreast::replica {
@@ -52,12 +53,18 @@ class Primary : public Role {
   void describe(Status& status) const override;
 
  private:
-  enum class SwitchoverPhase { kNone, kPaused, kDemoted };
   enum class SaveStep { kIdle, kParking, kCapturing };  // of a checkpoint that no backup gets
   enum class Tenure {
     kWelcome,
     kEnding,  // its lease is being taken back, so that it can be dropped
   };
+
+  void enter(PartnerStage stage);
+  void check_stage() const;
+  bool has_cut() const { return stage_ >= PartnerStage::kCutting; }
+  bool partner_releases() const { return stage_ >= PartnerStage::kReleasing; }
+  bool paused() const { return stage_ >= PartnerStage::kPaused; }
+  bool is_demoted() const { return stage_ == PartnerStage::kDemoted; }
 
   // The data path, in primary.cc.
 
@@ -76,7 +83,6 @@ class Primary : public Role {
   bool twin_rests() const { return checkpointer_ && checkpointer_->twin_rests(); }
 
   // Output: releasing it, or following the backup as that does.
-  bool has_cut() const { return checkpointer_ && checkpointer_->last_cut() > 0; }
   bool is_resending() const { return owed_batch_ || guest_.consumed() < resend_batch_; }
   Time release();
   void copy_table_ahead();
@@ -190,7 +196,6 @@ class Primary : public Role {
   Hearing hearing() const;
 
   // A switchover, in primary_authority.cc too: see switchover.h.
-  bool paused() const { return switchover_phase_ != SwitchoverPhase::kNone; }
   void inherit(const InheritedLink& link);
   bool wants_switchover() const;
   bool may_switch_over() const;
@@ -210,8 +215,9 @@ class Primary : public Role {
   DeliveryProbe delivery_probe_{random_number(replica_.environment)};
   WayChanges way_changes_;
   Parting backups_parting_{replica_.settings.guest_timeout};
-  std::optional<Peer> peer_;
-  std::optional<Checkpointer> checkpointer_;  // once the peer has said hello
+  PartnerStage stage_ = PartnerStage::kNone;
+  std::optional<Peer> peer_;  // from kGreeting on
+  std::optional<Checkpointer> checkpointer_;  // from kCopying on
   std::optional<ReplicationStream> stream_;   // likewise
   std::optional<DialBack> dial_back_;         // likewise
   Checkpointer::Counts counts_;
@@ -269,11 +275,8 @@ class Primary : public Role {
   Suspicion suspicion_;
   uint64_t miscompares_ = 0;
   Tenure backups_tenure_ = Tenure::kWelcome;
-  // Its first checkpoint, by its own word. Only then does it know whether it is a twin.
-  bool joiner_has_installed_ = false;
   // Until the last frame that this machine released has left it, a joiner gets no lease.
   bool is_releasing_ = true;
-  SwitchoverPhase switchover_phase_ = SwitchoverPhase::kNone;
   Time unshared_at_{};  // when it last announced its own MAC address
   Hearing logged_hearing_ = Hearing::kAll;
   Demoted demoted_;

@@ -34,7 +34,7 @@ Time Primary::arbiter_allows_until() const {
 }
 
 Time Primary::lease_until() const {
-  if (session_.is_silenced_by_swap() || switchover_phase_ == SwitchoverPhase::kDemoted)
+  if (session_.is_silenced_by_swap() || is_demoted())
     return Time::min();
   if (!session_.record().backup) return arbiter_allows_until();
   return std::min(peer_ ? peer_->lease_until() : Time::min(), arbiter_allows_until());
@@ -94,15 +94,15 @@ void Primary::keep_joiner() {
   std::optional<std::string> fault = peer_fault();
   backups_tenure_ = fault ? Tenure::kEnding : Tenure::kWelcome;
   if (fault) {
-    if (peer_->may_release() && replica_.outflow.discards()) return;
+    if (peer_->may_release() && partner_releases()) return;
     note_ = fmt::format("A backup could not join: {}.", *fault);
     session_.never_mind();
     return drop_peer();
   }
-  if (!checkpointer_) return;
-  bool has_state = checkpointer_->last_confirmed() > 0 && joiner_has_installed_;
   // One that is about to be given up for its silence would only cost an epoch.
-  if (!has_state || peer_->is_overdue() || !session_.arbiter_answers()) return;
+  if (stage_ != PartnerStage::kInstalled || peer_->is_overdue() ||
+      !replica_.seats.counts(peer_->member().value().name) || !session_.arbiter_answers())
+    return;
   Record next = session_.record();
   next.backup = peer_->member();
   next.standby.reset();
@@ -113,6 +113,7 @@ void Primary::keep_joiner() {
 }
 
 void Primary::keep_backup() {
+  if (stage_ == PartnerStage::kInstalled) enter(PartnerStage::kEnrolled);
   std::optional<std::string> fault = peer_fault();
   // One that is leaving counts too, since it can be dropped only by way of a sound record.
   if (peer_ && peer_->is_heard()) repair_rollback();
@@ -146,15 +147,15 @@ void Primary::drop_peer() {
   end_save();
   if (checkpointer_) checkpointer_->abandon();
   durability_.on_partner_gone();
-  switchover_phase_ = SwitchoverPhase::kNone;
   replica_.switchover.fail(session_.record().reason);
   resume_releasing();
   backups_tenure_ = Tenure::kWelcome;
-  joiner_has_installed_ = is_replacing_backup_ = false;
+  is_replacing_backup_ = false;
   dial_back_.reset();
   stream_.reset();
   checkpointer_.reset();
   peer_.reset();
+  enter(PartnerStage::kNone);
 }
 
 // The revival may be written and its answer lost, so the old pair must not serve again meanwhile.
@@ -190,6 +191,7 @@ bool Primary::accepts_link() const {
 }
 
 void Primary::on_link_up() {
+  enter(PartnerStage::kGreeting);
   peer_.emplace(replica_.environment, replica_.clocks, replica_.settings, session_.record().epoch,
                 std::nullopt);
   peer_->send(0, Welcome{session_.record(), session_.version(), replica_.secret,
@@ -225,6 +227,7 @@ bool Primary::may_end() const {
 }
 
 void Primary::inherit(const InheritedLink& link) {
+  stage_ = PartnerStage::kEnrolled;
   peer_.emplace(replica_.environment, replica_.clocks, replica_.settings, session_.record().epoch,
                 session_.record().backup.value_or(Member{}));
   peer_->send(0, Promoted{session_.version()});
@@ -273,14 +276,14 @@ void Primary::demote_if_still() {
   demoted_ = {replica_.clocks.now.time_since_epoch().count(),
               peer_->round_trip().timeout(replica_.settings).count()};
   peer_->send(checkpointer_->last_cut(), demoted_);
-  switchover_phase_ = SwitchoverPhase::kDemoted;
+  enter(PartnerStage::kDemoted);
   replica_.egress.silence();
 }
 
 // The arbiter would say the same, a round trip later. A backup's place gives no authority, so the
 // new primary's word for it is enough.
 bool Primary::on_promoted(const Promoted& promoted) {
-  if (switchover_phase_ != SwitchoverPhase::kDemoted) return false;
+  if (!is_demoted()) return false;
   if (session_.record().epoch == peer_->epoch()) session_.on_exchanged(promoted.version);
   keep_session();
   return true;
@@ -288,7 +291,7 @@ bool Primary::on_promoted(const Promoted& promoted) {
 
 void Primary::step_down() {
   const Record& record = session_.record();
-  if (switchover_phase_ != SwitchoverPhase::kDemoted || record.backup != replica_.self) {
+  if (!is_demoted() || record.backup != replica_.self) {
     replica_.primary_heard_at = released_at_;
     return become(record.stands_by(replica_.self) ? RoleName::kStandby : RoleName::kSpare,
                   fmt::format("{} is the primary in epoch {}: {}.", record.primary.name,

@@ -120,7 +120,7 @@ void Primary::announce() {
 }
 
 Hearing Primary::hearing() const {
-  if (!replica_.settings.shared_mac || !peer_ || !replica_.outflow.discards())
+  if (!replica_.settings.shared_mac || !peer_ || !partner_releases())
     return Hearing::kNotAsked;
   Hearing backups = peer_->last_ack().hearing;
   if (backups != Hearing::kAll && backups != Hearing::kPart) return Hearing::kBackupDeaf;
@@ -190,10 +190,10 @@ Readings Primary::readings() const {
                     .guest_ran = guest_ran_,
                     .packets = batcher_.packets(),
                     .answers = answers_};
-  if (!replica_.outflow.discards()) readings.release_wait = comparator_.release_wait();
+  if (!partner_releases()) readings.release_wait = comparator_.release_wait();
   if (!checkpointer_) return readings;
   const HeartbeatAck& ack = peer_->last_ack();
-  if (replica_.outflow.discards())
+  if (partner_releases())
     readings.release_wait = std::clamp<Duration>(Duration(ack.release_wait_ns), 0s, 1h);
   readings.held_bytes = held_bytes();
   readings.flood_is_lossy = replica_.health.shared_mac.is_lossy();
@@ -216,12 +216,12 @@ Readings Primary::readings() const {
   readings.queueing = peer_->queueing();
   readings.lease_has_lapsed = peer_->lease_until() < clocks.now;
   readings.drop_has_begun = backups_tenure_ == Tenure::kEnding;
-  readings.backup_detours = replica_.outflow.discards() && ack.detours != 0 &&
+  readings.backup_detours = partner_releases() && ack.detours != 0 &&
                             (forces_detour(ack.obstacle) || delivery_probe_.doubts_backup() ||
                              replica_.health.path_probe.has_found_a_break());
   readings.backup_suspects_primary = suspicion_.is_voiced() && !peer_->is_silent();
   readings.backup_installs = ack.installs != 0;
-  readings.backup_stutters = replica_.outflow.discards() && triage_.partner_stutters();
+  readings.backup_stutters = partner_releases() && triage_.partner_stutters();
   readings.backup_only_waits =
       replica_.settings.mode == Mode::kPeriodic || (twin_rests() && !batcher_.backup_has_input());
   readings.backup_is_silent = peer_->is_silent();

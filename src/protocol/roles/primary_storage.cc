@@ -14,12 +14,13 @@ void Primary::update_clearance() {
                     .may_answer_alone = !seats.needs_second(),
                     .makes_commits = makes_commits(),
                     .has_joiner = peer_.has_value(),
+.is_paired = stage_ >= PartnerStage::kEnrolled,
                     .last_cut = last_cut_.batch,
                     .covered = gate.covered()});
   seats.note_cleared(durability_.cleared());
   gate.open_through(durability_.safe_through());
   replica_.outflow.set_alone(durability_.is_alone());
-  if (replica_.outflow.discards() && switchover_phase_ != SwitchoverPhase::kDemoted)
+  if (partner_releases() && !is_demoted())
     send_clearance();
   const std::string& keeper = durability_.keeper().name();
   if (keeper == logged_keeper_) [[likely]]
@@ -73,7 +74,7 @@ bool Primary::give(const wire::Order& order) {
 // Only a twin's agreement shows what the runtime can't see, so a lone replica logs nothing.
 void Primary::log_batch(const wire::Consumed& consumed) {
   const Record& record = session_.record();
-  const bool has_twin = replica_.outflow.discards() && batcher_.mirroring();
+  const bool has_twin = partner_releases() && batcher_.mirroring();
   const bool may_be_failing = consumed.handles_fault != 0 || consumed.setbacks != 0 ||
                               consumed.deadlocks != 0 || last_cut_.may_be_dying != 0;
   const bool is_known =
@@ -99,8 +100,7 @@ bool Primary::output_leaves_by_log() const {
 // When the disks, or a keeper, next need a checkpoint.
 Time Primary::next_save() const {
   const Time again_at = last_cut_at_ + tuning::kSaveAgainAfter;
-  const bool has_taker = replica_.settings.stores || durability_.keeper().is_on() ||
-                         (has_cut() && session_.record().backup);
+  const bool has_taker = replica_.settings.stores || durability_.keeper().is_on() || stage_ >= PartnerStage::kEnrolled;
   if (!durability_.holds_output() || !has_taker) {
     const bool is_wanted = durability_.anchor_is_old() || (save_is_requested_ && !has_cut());
     return is_wanted ? again_at : Time::max();
