@@ -50,7 +50,7 @@ Time Checkpointer::advance() {
   requested_ |= clocks_.now >= twins_rest_.ends_at().value_or(Time::max());
   // An ack from before the last install tells of drift that is gone.
   const Duration rest = last_pause_ + (may_hang_unseen_ ? tuning::kCompareWaitsEvery : Duration{});
-  bool drifted = peer_.last_ack().stale_bytes > tuning::kMaxStaleBytes &&
+  bool drifted = peer_.last_ack().stale_bytes > controller_.most_drift_bytes() &&
                  Time(Duration(peer_.last_ack().heartbeat_sent_ns)) > confirmed_at_ + rest;
   if (step_ != Step::kIdle || capturing_ || !(needed_ || drifted || requested_ || for_disks_))
     return Time::max();

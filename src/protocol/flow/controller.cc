@@ -161,6 +161,9 @@ void Controller::follow_work(const Readings& readings, Duration elapsed) {
                copied_.update(now_, elapsed, effort.pages, image_keeps_up));
 
   const bool a_copier_is_loaded = copier_.is_loaded() || readings.backups_copier_is_loaded;
+  drift_bound_.update(now_, carried_.per_second(),
+                      effort.is_behind && !effort.awaits_disk && !a_copier_is_loaded &&
+                          resync_throttle() == checkpoint::Throttle::kNone);
   const Duration earns = std::max(a_copier_is_loaded ? 2 * elapsed : Duration{},
                                   effort.is_behind ? worth : Duration{});
   // What took long to send may take as long again to install.

@@ -453,6 +453,18 @@ TEST_F(ImageIsBehind, ButThePairPartsIfTheLinkHasBecomeSlower) {
   EXPECT_NEAR(carry(10s, 5'000) / 1ms, 600, 5);
 }
 
+TEST_F(ImageIsBehind, AndTheTwinsMayDriftOnlyByWhatSuchALinkCarriesInAStall) {
+  EXPECT_EQ(controller.most_drift_bytes(), tuning::kMaxStaleBytes);
+  carry(3s, 25'000);
+  EXPECT_NEAR(controller.most_drift_bytes(), 10e6, 0.5e6);
+  readings.image_is_behind = readings.image_effort.is_behind = false;
+  readings.checkpoint_wait = {};
+  run(3s, [this] { readings.image_bytes += 1'000; });
+  EXPECT_NEAR(controller.most_drift_bytes(), 10e6, 0.5e6);
+  run(1s, [this] { readings.image_bytes += 200'000; });
+  EXPECT_EQ(controller.most_drift_bytes(), tuning::kMaxStaleBytes);
+}
+
 TEST_F(ImageIsBehind, AlsoInTheMiddleOfSuchALoad) {
   carry(300ms, 100'000);
   EXPECT_LT(carry(10s, 0), 1s);

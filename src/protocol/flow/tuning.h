@@ -330,11 +330,12 @@ inline constexpr size_t kMaxBytesInFlight = 4 << 20;
 inline constexpr size_t kMaxOutputInFlight = 4 << 20;
 inline constexpr size_t kMaxHeldBytes = 64 << 20;
 // Guests drift apart without any miscompare, and it all has to be put back in one pause some day.
-// This bounds that pause, but not while the twins' threads wait for different things.
+// This bounds that pause, but not while the twins' threads wait for different things. A link of less
+// than 1 Gbit/s lowers it: see DriftBound.
 inline constexpr uint64_t kMaxStaleBytes = 48 << 20;
 inline constexpr Duration kCompareWaitsEvery = 100ms;
-// After a takeover all of the drift goes to the disk and to the spare, before any answer leaves.
-inline constexpr uint64_t kStaleBytesThatStallTakeover = 160 << 20;
+// At this many times its bound, the drift would leave too little of the 2 s after a takeover.
+inline constexpr uint64_t kDriftStallsTakeoverAt = 3;
 // Even an idle guest gets batches, or nobody would notice that it had hung.
 inline constexpr Duration kIdleTick = 50ms;
 // So clients are not being served once a guest has been silent for longer, or output has waited as

@@ -64,7 +64,8 @@ struct Heartbeat {
   int64_t ack_sent_ns = 0;
   int64_t timeout_ns = 0;  // the backup must bear a silence this long, which follows the round trip
   int64_t queueing_ns = 0;  // for the backup's Pacer
-  uint32_t throttles_feed = 0;
+  uint16_t throttles_feed = 0;
+  uint16_t most_drift_mib = tuning::kMaxStaleBytes >> 20;  // see DriftBound
   uint32_t guest_is_at_work = 0;  // see Controller::guest_off_work_for()
   uint64_t sound_batch = 0;       // see RunawayGuard
   // The health section.

@@ -327,7 +327,7 @@ void Backup::meet_cut(const Cut& cut) {
                                                     : Reason::kDeploy;
   if (reason == Reason::kPrimaryFaresNoWorse && holds_checkpoint(cut, !may_pass)) return;
   if (!is_same_release && !take_up_release(cut.release)) return;
-  keeps_drift_ = may_pass && replica_.environment.stale_image_bytes() > tuning::kMaxStaleBytes;
+  keeps_drift_ = may_pass && has_drifted();
   if (may_pass) return pass(cut);
   // The table that a joiner has been given may show what has never left.
   if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut.batch);
@@ -362,7 +362,7 @@ bool Backup::undoes_drift(const Cut& cut) const {
       cut.digests.waits != 0 && cut.digests.waits == replica_.environment.guest_digests().waits;
   return (cut.may_hang_unseen == 0 || wait_alike) && cut.is_in_doubt == 0 &&
          (cut.is_out_of_step != 0 ||
-          replica_.environment.stale_image_bytes() > tuning::kMaxStaleBytes);
+          has_drifted());
 }
 
 void Backup::pass(const Cut& cut) {

@@ -66,6 +66,10 @@ class Backup : public Role, private lockstep::Outlet {
   bool holds_checkpoint(const Cut& cut, bool overwrites);
   bool may_keep_aside(const Cut& cut) const;
   bool undoes_drift(const Cut& cut) const;
+  // In times its bound.
+  bool has_drifted(uint64_t times = 1) const {
+    return replica_.environment.stale_image_bytes() > (times * heartbeat_.most_drift_mib << 20);
+  }
   void pass(const Cut& cut);
   void keep_aside();
   void start_from(uint64_t batch);

@@ -147,6 +147,7 @@ Time Primary::send_heartbeat() {
        .obstacle = own_obstacle(),
        .queueing_ns = controller_.paced_queueing().count(),
        .throttles_feed = controller_.throttles_feed(),
+       .most_drift_mib = static_cast<uint16_t>(controller_.most_drift_bytes() >> 20),
        .guest_is_at_work = controller_.guest_off_work_for() < tuning::kAveragingTime,
        .sound_batch = runaway_guard_.sound_batch(),
        .gateway = replica_.health.gateway_probe.news(
