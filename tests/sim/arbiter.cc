@@ -107,7 +107,6 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request) {
   if (next.is_later_than(latest_)) {
     const bool revives = next.restoration > std::exchange(latest_, next).restoration;
     world_.oracle->on_new_record(next, revives);
-    if (&states != &cluster_.states) world_.oracle->on_record_lost();
   }
   world_.oracle->on_arbiter_write(host, next, next == latest_);
 }
@@ -170,14 +169,12 @@ void Arbiter::split(const Host& host, Duration length) {
   const State copy = world_.random.percent(20) ? State{} : choose_snapshot();
   world_.trace("arbiter: {} has version {} of {}", host.name(), copy.version,
                copy.text.value_or("nothing"));
-  world_.oracle->on_record_lost();
   split_ = {host.index(), world_.now() + length, {{copy}, ++splits_}};
 }
 
 void Arbiter::restart_from(State state) {
   world_.trace("arbiter: now has version {} of {}", state.version, state.text.value_or("nothing"));
   cluster_ = {{std::move(state)}};
-  if (!has_latest_record()) world_.oracle->on_record_lost();
   ++restarts_;
 }
 

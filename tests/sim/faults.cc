@@ -19,7 +19,6 @@ static const auto& names_of(Faults::Kind /*any*/) { return kKindNames; }
 
 constexpr Duration kWaitForStep = 700ms;
 constexpr Duration kMostSetAsideForAFault = 12s;
-constexpr Duration kStandbyIsWatchedFor = 5s;
 // On what the arbiter has lost. A write that got no answer is given up only after 2 s.
 constexpr Duration kReplicasAgreeWithin = 3s;
 constexpr uint64_t kLooksPerClockStep = 200;
@@ -90,6 +89,7 @@ void Faults::advance() {
   if (recovered && world_.now() >= arbiter_fails_until_) switchover_is_caught_ = false;
   if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
   if (world_.pair_rule->awaits_spare()) return;
+  if (world_.scenario.only_faulty && struck_ == 0 && !was_protected_) return;
   if (single_ && recovered) operator_comes_at_ = kNever;  // or the next fault would get help too
   if (!single_ || struck_ == 0 || recovered) aim_ = choose_aim();
 }
@@ -120,7 +120,7 @@ Faults::Aim Faults::draw_aim() {
     const Step last = single_ ? Step::kSynced : Step::kRecoveryWritten;
     return {between(Step::kAppended, last), false, is_blacked_out_ ? latest + 5s : latest};
   }
-  if (world_.hosts.size() > 2 && random_.percent(40))
+  if (world_.scenario.feeds_spare() && random_.percent(40))
     return {between(Step::kFeedOffered, Step::kCopyAdvanced), false, latest};
   if (between_switchovers_ != 0s && random_.percent(50)) {
     return {between(Step::kSwitchoverAsked, Step::kRelayed), false, latest};
@@ -163,7 +163,7 @@ void Faults::strike(const std::string& moment) {
     last->second = world_.now() + length;
   }
   world_.true_causes.insert(last_causes_.begin(), last_causes_.end());
-  const bool for_all = kind == Kind::kCutArbiter && choose("for_all", random_.percent(50));
+  const bool for_all = kind == Kind::kCutArbiter && choose("for_all", random_.percent(50) && !world_.scenario.only_faulty);
   world_.pair_rule->on_fault(is_of_one_machine(kind) && !for_all ? &victim : nullptr);
   inflict(kind, victim, length, for_all || kind != Kind::kCutArbiter);
   // At once, because what a fault sets off may be over in a millisecond.
@@ -192,6 +192,12 @@ bool Faults::is_of_one_machine(Kind kind) {
 }
 
 Faults::Kind Faults::choose_kind() {
+  Kind kind = draw_kind();
+  while (world_.scenario.only_faulty && !is_of_one_machine(kind)) kind = draw_kind();
+  return kind;
+}
+
+Faults::Kind Faults::draw_kind() {
   if (world_.scenario.settings.stores && random_.percent(35)) {
     return random_.one_of({Kind::kSlowDisk, Kind::kBreakDisk, Kind::kWipeDisk, Kind::kRollBackDisk,
                            Kind::kBlackout, Kind::kBlackout, Kind::kBlackout});
@@ -203,11 +209,12 @@ Faults::Kind Faults::choose_kind() {
 }
 
 Host& Faults::choose_victim() {
+  if (world_.scenario.only_faulty) return *world_.hosts.at(*world_.scenario.only_faulty);
   Host* primary = world_.oracle->primary();
   Host* backup = world_.oracle->partner();
   bool spare_primary = backup == nullptr && (single_ || random_.percent(40));
   if (primary != nullptr && !spare_primary && random_.percent(55)) return *primary;
-  if (backup != nullptr && random_.percent(85)) return *backup;
+  if (backup != nullptr && random_.percent(70)) return *backup;
   for (;;) {
     Host& host = *world_.hosts[random_.below(world_.hosts.size())];
     if (&host != primary) return host;
@@ -370,7 +377,8 @@ void Faults::strike_disk(Kind kind, Host& victim, Duration length) {
 }
 
 void Faults::spoil_disk(Kind kind, Host& victim) {
-  if (kind == Kind::kWipeDisk) victim.disk().wipe();
+  if (kind == Kind::kWipeDisk) victim.wipe_disk();
+  if (kind == Kind::kRollBackDisk) world_.oracle->holders().before_loss(victim);
   if (kind == Kind::kRollBackDisk)
     victim.disk().roll_back(world_.arbiter->position_posted_by(victim));
 }
@@ -400,6 +408,7 @@ void Faults::black_out(Host& victim, Duration length) {
     if (host.get() != &victim && world_.oracle->record().disk_of(host->name()) != nullptr)
       known = std::max(known, host->disk().synced_at());
   }
+  world_.oracle->holders().before_loss(victim);
   victim.disk().roll_back(known);
 }
 
@@ -432,20 +441,10 @@ void Faults::follow_note(Host& host) {
                  "note: {} asks to be restarted, and is of the latest pair", host.name());
 }
 
-// Bug 250: a standby that has seen the arbiter lose the record never rejoins by itself.
-// Wherever its primary can overtake it, by going alone or with a spare, it is left to rule 21.
-bool Faults::only_a_restart_ends_the_pause() const {
-  const Host* primary = world_.oracle->primary();
-  return world_.scenario.settings.pause_when_alone && world_.hosts.size() == 2 && left_ == 0 &&
-         unhealed_ == 0 && world_.oracle->standby() != nullptr && primary != nullptr &&
-         !primary->status().record_lost &&
-         world_.now() > world_.oracle->record_changed_at() + kStandbyIsWatchedFor &&
-         world_.scenario.operator_restarts_standby;
-}
-
 // The operator does as the notes say. Where that is not enough, it knows which replica has the
 // latest state, and runs `restore-record --revive` there.
 void Faults::play_operator() {
+  if (world_.scenario.only_faulty) return;
   // Without a confirmation, the command must be harmless wherever and whenever it is run.
   if (!single_ && !world_.scenario.needs_no_revival && random_.percent(3)) {
     world_.hosts[random_.below(world_.hosts.size())]->restore_record(false);
@@ -461,7 +460,7 @@ void Faults::play_operator() {
   for (const auto& other : world_.hosts) {
     bool asks_for_help = other->status().record_lost;
     if (!asks_for_help || other.get() == host) continue;
-    if (other.get() == world_.oracle->partner() && !only_a_restart_ends_the_pause()) continue;
+    if (other.get() == world_.oracle->partner()) continue;
     world_.count("replicas restarted by the operator");
     other->crash(true);
     other->start();

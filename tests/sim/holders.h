@@ -16,10 +16,10 @@ class Holders {
 
   explicit Holders(World& world) : world_(world) {}
 
-  // `sender` releases a segment to that port.
-  void check(const Host& sender, uint16_t port, const HasSegment& has_segment);
-  // Just before a fault takes all that the machine holds, or only its guest.
-  void before_loss(const Host& host, bool is_total);
+  // A segment leaves for that port.
+  void check(uint16_t port, const HasSegment& has_segment);
+  // Just before a fault takes its disk, or without storage its guest or its process.
+  void before_loss(const Host& host);
   void on_protected() { robbed_.clear(); }
   // Since the service was last protected. With one, P8 holds the state to be safe.
   size_t machines_robbed() const { return robbed_.size(); }
@@ -27,15 +27,14 @@ class Holders {
  private:
   struct Past {
     std::vector<GuestMemory> wholes;
-    std::optional<GuestMemory> tail;
-    store::Position tails_anchor;
-    store::Position commit;  // the last that it had whole
+    std::vector<GuestMemory> tails;
+    uint64_t robbed_in_epoch = 0;
   };
-  enum class Hold { kNothing, kTail, kWhole };
+  enum class Hold { kNothing, kTailWithoutBase, kTail, kWhole };
 
   std::vector<const GuestMemory*> wholes_of(const Host& host) const;
   Hold hold_of(const Host& host, const HasSegment& has_segment) const;
-  bool has_base(const Host& keeper, const Host& except) const;
+  bool has_base(const Host& keeper) const;
 
   World& world_;
   std::array<Past, kMaxMachines> pasts_;

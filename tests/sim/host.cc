@@ -26,6 +26,9 @@ Host::Host(World& world, size_t index)
       may_start_empty_(index == 0) {
   settings_.name = settings_.link_address = std::string(1, static_cast<char>('a' + index));
   settings_.mac = {2, 0, 0, 0, 0, static_cast<uint8_t>(index)};
+  settings_.runs_guest = index < world.scenario.machines;
+  if (world.scenario.has_keeper && settings_.runs_guest)
+    settings_.seat_addresses = {std::string(1, static_cast<char>('a' + world.scenario.machines))};
 }
 
 bool Host::is(const replica::Member& member) const {
@@ -86,6 +89,7 @@ void Host::set_wall_clock() {
 }
 
 void Host::crash(bool closes_connections) {
+  if (!settings_.stores && running()) world_.oracle->holders().before_loss(*this);
   world_.twin_mended_at.at(index_) = {};  // its next process has yet to meet a request
   if (!closes_connections) disk_.lose_power();
   if (!running()) return;
@@ -96,6 +100,12 @@ void Host::crash(bool closes_connections) {
     if (!closes_connections || world_.random.percent(50)) link->lose_in_flight(index_);
     if (closes_connections) link->close(index_);
   }
+}
+
+void Host::wipe_disk() {
+  if (settings_.stores) world_.oracle->holders().before_loss(*this);
+  kept_record_.clear();
+  disk_.wipe();
 }
 
 void Host::pause(Duration length, bool with_guest) {
@@ -113,7 +123,9 @@ bool Host::start_guest_on_files() {
 }
 
 void Host::kill_guest(replica::Death death) {
-  if (!running() || std::exchange(process_->guest_killed, true)) return;
+  if (!running() || !runs_guest() || process_->guest_killed) return;
+  if (!settings_.stores) world_.oracle->holders().before_loss(*this);
+  process_->guest_killed = true;
   // The news takes a moment, during which the replica goes on as if it had a guest.
   auto tell = [this, death, post = mailbox(), incarnation = process_->incarnation] {
     post([this, death, incarnation] {
@@ -125,7 +137,7 @@ void Host::kill_guest(replica::Death death) {
 }
 
 void Host::hang_guest_until(Time time) {
-  if (!running() || !process_->guest->has_started()) return;
+  if (!running() || !runs_guest() || !process_->guest->has_started()) return;
   process_->guest->hang_until(time);
   watch_guest();
   // A backup's image thread finds such a guest stopped.
@@ -165,7 +177,7 @@ void Host::stop() {
 }
 
 void Host::deliver(Buffer frame) {
-  if (!running() || process_->frames.size() >= kMaxUnreadFrames) return;
+  if (!running() || !runs_guest() || process_->frames.size() >= kMaxUnreadFrames) return;
   if (!process_->hears_shared_mac && is_for_shared_mac(frame)) return;
   process_->frames.emplace_back(std::move(frame), clock());
   wake_by(world_.now() + world_.random.up_to(kLongestWakeUp));
@@ -262,7 +274,7 @@ void Host::read_frames() {
 
 void Host::read_guest() {
   // Sometimes it is caught in the middle of a batch.
-  while (running() && !process_->guest->output().empty() && !world_.random.percent(3)) {
+  while (running() && runs_guest() && !process_->guest->output().empty() && !world_.random.percent(3)) {
     Buffer record = std::move(process_->guest->output().front());
     process_->guest->output().pop_front();
     process_->node->on_guest_record(record);
@@ -280,7 +292,7 @@ Time Host::next_due(Lane lane) const {
 }
 
 Time Host::next_work() const {
-  if (!process_->guest->output().empty()) return world_.now();
+  if (runs_guest() && !process_->guest->output().empty()) return world_.now();
   Time next = process_->copier && !copier_is_starved() ? process_->copier->next_step() : kNever;
   for (Lane lane : kLanes) next = std::min(next, next_due(lane));
   if (!process_->feeder) return next;

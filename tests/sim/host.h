@@ -35,7 +35,7 @@ class Host final : public replica::Environment {
   }
   // It is paused, or its guest hangs.
   bool is_stopped() const {
-    return world_.now() < std::max(process_->paused_until, process_->guest->hung_until());
+    return world_.now() < process_->paused_until || (process_->guest && world_.now() < process_->guest->hung_until());
   }
   bool is_awake() const { return running() && process_->paused_until <= world_.now(); }
   Time paused_until() const { return process_->paused_until; }
@@ -47,6 +47,10 @@ class Host final : public replica::Environment {
   bool has_seat(const replica::Seat& seat) const {
     return synced_oath_ && synced_oath_->seat_id == seat.id;
   }
+  // What it has synced as a keeper, and whether its own disk or shadow fits another's tail.
+  const GuestMemory* kept_image() const { return nullptr; }
+  store::Holding kept_holding() const { return {}; }
+  bool fits(const Host& /*keeper*/) const { return false; }
   Disk& disk() { return disk_; }
   const Disk& disk() const { return disk_; }
   uint64_t incarnation() const { return process_->incarnation; }
@@ -56,7 +60,7 @@ class Host final : public replica::Environment {
   // Whether this is that life of the replica.
   bool is(const replica::Member& member) const;
   bool is_in(const replica::Record& record) const;
-  bool guest_has_hung() const { return process_->guest->hung_until() != Time{}; }
+  bool guest_has_hung() const { return process_->guest && process_->guest->hung_until() != Time{}; }
   // The service's state as this replica would serve it, if it has any.
   const GuestMemory* state() const;
   // Its guest has had that state, though it may have died since.
@@ -68,6 +72,7 @@ class Host final : public replica::Environment {
   // Faults. They may strike in the middle of any call from the node.
   void start();
   void crash(bool closes_connections);  // if not, it has lost power
+  void wipe_disk();                     // of a machine that is off
   void pause(Duration length, bool with_guest);
   void kill_guest(replica::Death death = replica::Death::kUnexplained);
   void hang_guest_until(Time time);
@@ -84,6 +89,7 @@ class Host final : public replica::Environment {
   }
   // SIGTERM. It starts again soon after it has ended.
   void stop();
+  bool runs_guest() const { return settings_.runs_guest; }
   bool is_spare() const { return running() && !process_->is_replica; }
   bool stopping() const { return running() && process_->stopping; }
   bool paused_for_switchover() const {

@@ -92,8 +92,8 @@ Duration Overload::longest_backlog() {
 
 // Queues that are draining may be empty by the time that their last parcel arrives.
 void Overload::time_passages() {
-  const Duration queues =
-      network_of(0).backlog() + network_of(1).backlog() + network_of(2).backlog();
+  Duration queues{};
+  for (Bottleneck& network : networks_) queues += network.backlog();
   passages_.emplace_back(world_.now() + queues, queues);
   for (; !passages_.empty() && passages_.front().first <= world_.now(); passages_.pop_front())
     last_passage_ = passages_.front().second;
@@ -252,7 +252,7 @@ void Overload::on_parting(const replica::Record& before, const replica::Record& 
     world_.oracle->on_takeover_behind(last_passage_);
   // With a spare, the other two machines are tried, but only once.
   if (record.reason == describe(replica::Health::kLeftOutOnTrial)) {
-    return world_.require(world_.hosts.size() > 2 &&
+    return world_.require(world_.scenario.machines > 2 &&
                               (crawler_ == nullptr || gone.name == crawler_->name()) &&
                               !std::exchange(has_tried_others_, true),
                           "swap: {} took over, and can do no better", record.primary.name);

@@ -86,6 +86,7 @@ class Director {
       check_protection();
       check_hearing();
       check_alarm();
+      check_nobody_is_alone();
       if (world_.result.failure || world_.no_evidence_was_left || state_is_lost()) return false;
       if (only_uncompared_log_is_left()) return false;
     }
@@ -103,11 +104,10 @@ class Director {
   }
 
   // Rule 8. It takes a primary that runs, reaches the clients, and gets answers from the arbiter.
-  // Once the backup has been put out, only P3 limits the wait for another.
   void check_holds() {
     Holds& holds = world_.oracle->holds();
     const Host* primary = world_.oracle->primary();
-    if (primary == nullptr || primary->is_stopped() || world_.oracle->record().standby ||
+    if (primary == nullptr || primary->is_stopped() ||
         !world_.faults->stalls_are_limited() ||
         world_.arbiter_troubles + world_.arbiter_cuts[primary->index()] > 0) {
       return holds.excuse();
@@ -164,6 +164,13 @@ class Director {
     world_.count("backups that clients were found not to hear");
     world_.require(world_.some_backup_was_unheard || world_.faults->may_overlap(),
                    "alarm: a backup that clients could hear was said to be unheard");
+  }
+
+  // No operator here allows that.
+  void check_nobody_is_alone() {
+    const Host* primary = world_.oracle->primary();
+    world_.require(primary == nullptr || primary->status().released_alone_bytes == 0,
+                   "P8: the primary says that it has released alone");
   }
 
   // A lost service is watched a little longer, since nobody may bring it back from older state.
@@ -274,7 +281,7 @@ World::World(uint64_t seed, Script given, bool with_trace, Coverage& counts)
   sickness = std::make_unique<Sickness>(*this);
   issuer = std::make_unique<Issuer>(*this);
   collector = std::make_unique<Collector>(*this);
-  for (size_t index = 0; index < scenario.machines; ++index) {
+  for (size_t index = 0; index < scenario.hosts(); ++index) {
     Host* host = hosts.emplace_back(std::make_unique<Host>(*this, index)).get();
     scheduler.after(index == 0 ? 0ms : random.up_to(600ms), [host] { host->start(); });
   }
@@ -291,7 +298,7 @@ void World::reached(Step step, const Host& host) {
   if (step == Step::kEvictionWritten) count("evictions that kept a standby");
   if (step == Step::kClaimWritten) count("claims by a standby");
   if (step == Step::kRecoveryWritten) count("recoveries from a disk");
-  if (step == Step::kAloneWritten) count("primaries that went alone");
+  if (step == Step::kAloneWritten) count("epochs that a primary renewed");
   if (step == Step::kEnrolmentWritten) count("joins");
   if (step == Step::kExchangeWritten) count("switchovers");
   pair_rule->on_step(step);
@@ -300,10 +307,10 @@ void World::reached(Step step, const Host& host) {
 
 Host& World::choose_machine(const std::string& name, Host& drawn) {
   auto place_of = [&](const Host& host) -> std::string {
-    return &host == oracle->primary() ? "primary" : &host == oracle->partner() ? "backup" : "spare";
+    return &host == oracle->primary() ? "primary" : &host == oracle->partner() ? "backup" : host.runs_guest() ? "spare" : "keeper";
   };
   const std::string place = script.choose(name, place_of(drawn));
-  if (place != "primary" && place != "backup" && place != "spare")
+  if (place != "primary" && place != "backup" && place != "spare" && place != "keeper")
     throw std::invalid_argument(fmt::format("`{}` can't be `{}`.", name, place));
   if (place == place_of(drawn)) return drawn;
   const auto found =

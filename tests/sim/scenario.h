@@ -92,8 +92,8 @@ struct Scenario {
 
   Weather weather;
   replica::Settings settings;  // those that all machines share
-  size_t machines;              // that can run a guest
-  bool has_keeper = false;      // one more, which runs none. Two machines always have it
+  size_t machines;             // that can run a guest
+  bool has_keeper = false;     // one more, which runs none. Two machines always have it
   size_t clients;
 
   // The guests.
@@ -140,8 +140,8 @@ struct Scenario {
   bool needs_no_revival = false;
 
   // Only with single faults.
-  bool awaits_spare = false;              // each comes once the spare is warm
-  bool destroys_the_faulty = false;       // where the state must outlast that: see PairRule
+  bool awaits_spare = false;         // each comes once the spare is warm
+  bool destroys_the_faulty = false;  // where the state must outlast that: see PairRule
 
   // Only with overlapping faults: they all befall this machine, and no operator helps.
   std::optional<size_t> only_faulty;

@@ -38,7 +38,7 @@ Saved Durability::follow(const store::Term& term) {
   const uint64_t by_log = std::min(clearance_.with_backups_log, log_.synced_through(by_commit));
   safe_through_ = std::max(by_commit, by_log);
   const uint64_t cleared = std::min(by_commit, twin_has_);
-  pin(cleared, std::min({cleared, own, clearance_.primarys}), 0);
+  pin(cleared, std::min(own, clearance_.primarys));
   return saved;
 }
 
@@ -59,11 +59,15 @@ void Durability::lead(const Situation& situation) {
   const Record& record = situation.record;
   term_ = {record.lineage, record.restoration, record.epoch};
   is_paired_ = situation.is_paired;
-  if (situation.has_joiner || is_paired_) joiner_expected_at_ = clocks_.awake;
+  if (situation.has_joiner) joiner_expected_at_ = clocks_.awake;
   wants_keeper(situation) ? keeper_.advance(record, situation.seats, situation.last_cut)
                           : keeper_.stop();
-  // Until it is whole, a second machine's loss would take the state.
-  const bool grows = keeper_.is_on() && clocks_.awake > joiner_expected_at_ + kJoinerComesWithin;
+  // Until it is whole a second machine's loss would take the state, so a loser that is to stop waits.
+  const auto could_join = [](const OtherSeat& seat) { return seat.runs_guest && is_fit(seat); };
+  const bool is_awaited = std::ranges::any_of(situation.seats, &OtherSeat::is_leaving) &&
+                          std::ranges::none_of(situation.seats, could_join);
+  const bool grows = keeper_.is_on() && !situation.has_joiner &&
+                     (is_awaited || clocks_.awake > joiner_expected_at_ + kJoinerComesWithin);
   if (std::exchange(grows_tail_, grows) != grows) environment_.grow_tail(grows);
 
   is_alone_ = situation.may_answer_alone && !is_paired_;
@@ -76,7 +80,8 @@ void Durability::lead(const Situation& situation) {
   await_disks();
 
   const uint64_t cleared = clearance_.through(partners);
-  const bool twins_suffice = is_paired_ && own == UINT64_MAX && partners_->state == DiskHealth::kNone;
+  const bool twins_suffice =
+      is_paired_ && own == UINT64_MAX && partners_->state == DiskHealth::kNone;
   safe_through_ = twins_suffice ? UINT64_MAX : std::max(cleared, last_cleared_);
   if (cleared > last_cleared_ || situation.covered <= safe_through_ || logs_lead_on_from(cleared))
     moved_at_ = clocks_.awake;
@@ -86,8 +91,9 @@ void Durability::lead(const Situation& situation) {
   // What a keeper has cleared stays so after it has stopped.
   if (keeper_.is_on()) cleared_with_keeper_ = last_cleared_;
   clearance_.without_backup = std::max(clearance_.without_backup, cleared_with_keeper_);
-  pin(partners_ ? std::min(cleared, twin_has_) : cleared, std::min({own, partners, twin_has_}),
-      keeper_.status().is_whole ? std::min(own, keeper_.kept()) : 0);
+  const uint64_t whole_elsewhere =
+      std::max(std::min(partners, twin_has_), keeper_.status().is_whole ? keeper_.kept() : 0);
+  pin(partners_ ? std::min(cleared, twin_has_) : cleared, std::min(own, whole_elsewhere));
 }
 
 bool Durability::wants_keeper(const Situation& situation) {
@@ -96,8 +102,7 @@ bool Durability::wants_keeper(const Situation& situation) {
   if (!situation.makes_commits || disk_.saved().state == DiskHealth::kCatchingUp)
     joiner_expected_at_ = clocks_.awake;
   if (settings_.mode == Mode::kSolo || situation.record.epoch == 0) return false;
-  if (is_paired_ ? keeps_up(disk_.saved()) && keeps_up(*partners_) : settings_.pause_when_alone)
-    return false;
+  if (is_paired_ && keeps_up(disk_.saved()) && keeps_up(*partners_)) return false;
   return keeper_.is_on() || (situation.makes_commits && (since_anchor || !awaits_joiner()));
 }
 
@@ -122,11 +127,10 @@ bool Durability::may_use_logs() const {
   return is_paired_ && !keeper_.is_on() && logs(disk_.saved()) && logs(*partners_);
 }
 
-void Durability::pin(uint64_t cleared, uint64_t by_pair, uint64_t by_keeper) {
+void Durability::pin(uint64_t cleared, uint64_t whole_twice) {
   if (cleared != 0 && commit_of(cleared) > cleared_)
     environment_.pin_cleared(cleared_ = commit_of(cleared));
-  if (by_pair != 0) held_by_pair_ = commit_of(by_pair);
-  const uint64_t anchor = std::min(std::max(by_pair, by_keeper), cleared);
+  const uint64_t anchor = std::min(whole_twice, cleared);
   if (anchor != 0 && commit_of(anchor) > anchor_)
     environment_.pin_anchor(anchor_ = commit_of(anchor));
 }

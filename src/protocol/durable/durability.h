@@ -37,8 +37,6 @@ class Durability {
   uint64_t safe_through() const { return safe_through_; }
   // The last commit that is in every later history. Its batch is 0 if there is none yet.
   const store::Position& cleared() const { return cleared_; }
-  // The last of those that both replicas have whole.
-  const store::Position& held_by_pair() const { return held_by_pair_; }
   // False for a pair without storage, whose twins' agreement is enough.
   bool holds_output() const { return safe_through_ != UINT64_MAX; }
   // The backup, or a joiner, has confirmed the checkpoint of that batch.
@@ -85,7 +83,7 @@ class Durability {
   bool wants_keeper(const Situation& situation);
   bool awaits_joiner() const;
   void await_disks();
-  void pin(uint64_t cleared, uint64_t by_pair, uint64_t by_keeper);
+  void pin(uint64_t cleared, uint64_t whole_twice);
   store::Position commit_of(uint64_t batch) const {
     return {term_.restoration, term_.epoch, batch};
   }
@@ -100,7 +98,6 @@ class Durability {
   uint64_t safe_through_ = 0;
   uint64_t twin_has_ = 0;
   store::Position cleared_;
-  store::Position held_by_pair_;
   store::Position anchor_;
 
   KeeperChoice keeper_{environment_, clocks_};

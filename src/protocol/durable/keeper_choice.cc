@@ -7,27 +7,33 @@ constexpr Duration kKeeperStandsStillAfter = 250ms;
 constexpr int kMostDoublings = 5;
 constexpr double kNewTailBytesPerSecond = 100e6;
 
+bool is_fit(const OtherSeat& seat) {
+  return seat.counts && seat.is_heard && seat.can_keep && !seat.is_leaving;
+}
+
 void KeeperChoice::advance(const Record& record, std::span<const OtherSeat> seats,
                            uint64_t last_cut) {
-  const auto may_keep = [&](const OtherSeat& seat) {
-    return seat.counts && !(record.backup && record.backup->name == seat.name);
-  };
   const auto is_loser = [&](const OtherSeat& seat) {
     return record.standby && record.standby->name == seat.name;
   };
   const OtherSeat* present = nullptr;
   const OtherSeat* other = nullptr;
+  const OtherSeat* leaver = nullptr;  // it stays for as long as it is relied on
   for (const OtherSeat& seat : seats) {
-    if (!may_keep(seat)) continue;
+    if (record.backup && record.backup->name == seat.name) continue;
     if (seat.name == name_) {
       present = &seat;
-    } else if (seat.is_heard && (other == nullptr || is_loser(*other))) {
+    } else if (is_fit(seat) && (other == nullptr || is_loser(*other))) {
       other = &seat;
+    } else if (seat.counts && seat.is_heard && seat.can_keep) {
+      leaver = &seat;
     }
   }
   const store::Term term{record.lineage, record.restoration, record.epoch};
-  if (present != nullptr) watch(last_cut);
-  if (other != nullptr && (present == nullptr || stands_still())) {
+  if (present != nullptr && present->counts) watch(last_cut);
+  const bool is_useless = present == nullptr || stands_still();
+  if (other == nullptr && is_useless) other = leaver;
+  if (other != nullptr && (is_useless || present->is_leaving)) {
     if (present != nullptr) changes_in_vain_ = std::min(changes_in_vain_ + 1, kMostDoublings);
     return start(*other, term, last_cut);
   }

@@ -7,6 +7,9 @@
 
 namespace abreast::replica {
 
+// It could keep now, and means to stay.
+bool is_fit(const OtherSeat& seat);
+
 class KeeperChoice {
  public:
   // Both must outlive it.

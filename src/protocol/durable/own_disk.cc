@@ -45,8 +45,7 @@ void OwnDisk::describe(const store::Term& term, const Cut& cut, Guest& guest) {
   // Their memory never came, but each manifest builds on the last.
   for (const store::Manifest& manifest : aside_) tell_store(manifest);
   aside_.clear();
-  tell_store(
-      make_manifest(term, cut, guest.rewriter().take_unsaved(last_ticket_ < first_ticket_)));
+  tell_store(make_manifest(term, cut, guest.rewriter().take_unsaved(last_ticket_ < first_ticket_)));
 }
 
 // The twins have not differed, so they have made the same RSTs.

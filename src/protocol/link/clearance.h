@@ -1,5 +1,5 @@
-// What the two replicas tell each other of the commits that are held: see Durability. Commits of one
-// epoch are named by their batches.
+// What the two replicas tell each other of the commits that are held: see Durability. Commits of
+// one epoch are named by their batches.
 #pragma once
 
 #include <algorithm>

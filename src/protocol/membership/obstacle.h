@@ -24,6 +24,7 @@ enum class Obstacle : uint8_t {
   kTwinHasDrifted,
   kReplicaWithoutStorage,
   kCertificateExpired,
+  kSeatAway,
 };
 
 // The backup then sends what it releases by way of the primary, without being told to.
@@ -36,7 +37,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 17> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 18> kObstacleWords = {{
     {"none", ""},
     {"backup_untested",
      "The backup has yet to show that it can reach the clients, and be dialled."},
@@ -81,6 +82,9 @@ inline constexpr std::array<ObstacleWords, 17> kObstacleWords = {{
     {"certificate_expired",
      "A replica's certificate for the link or for etcd has expired, so it could make no new "
      "connection after a failure. Renew it."},
+    {"seat_away",
+     "One of the three seats is not heard, or cannot write, so no answer could leave after a "
+     "replica's loss. Start the spare or the keeper, and check its disk and its network."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {

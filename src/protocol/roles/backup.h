@@ -152,7 +152,7 @@ class Backup : public Role, private lockstep::Outlet {
   Installer installer_;
   InputLog input_log_{replica_.environment, replica_.disk, replica_.settings.logs_input};
   Durability durability_{replica_.environment, replica_.settings, replica_.clocks, replica_.disk,
- input_log_};
+                         input_log_};
   Releaser releaser_{comparator_, replica_.recent_resets, replica_.clocks, replica_.settings.mode,
                      input_log_.is_on() ? &input_log_ : nullptr};
   // What follows the cut that will wake the guest, with how long it had waited. The guest must not

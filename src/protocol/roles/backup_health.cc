@@ -100,9 +100,7 @@ Obstacle Backup::own_obstacle() const {
   }
   if (replica_.health.triage.is_lossy()) return Obstacle::kBackupLossy;
   if (replica_.answer_guard.twin_is_unfit(consumed_)) return Obstacle::kBackupFailsServer;
-  if (keeps_drift_ &&
-      has_drifted(tuning::kDriftStallsTakeoverAt))
-    return Obstacle::kTwinHasDrifted;
+  if (keeps_drift_ && has_drifted(tuning::kDriftStallsTakeoverAt)) return Obstacle::kTwinHasDrifted;
   if (replica_.session->is_unreliable(replica_.settings.touch_interval))
     return Obstacle::kBackupWithoutArbiter;
   return Obstacle::kNone;

@@ -15,8 +15,12 @@ namespace abreast::replica {
 constexpr int kHeartbeatsInLongestStep = 2;
 constexpr Duration kSwitchoverBeginsWithin = 2s;
 constexpr const char* kWaitingToLeave =
-    "Asked to stop, but the service can't do without this replica yet: it will end once another "
-    "serves alone. SIGKILL ends it at once, with whatever state only it has.";
+    "Asked to stop, but the service can't do without this machine yet: it will end once two others "
+    "have the state. SIGKILL ends it at once, with whatever state only it has.";
+constexpr const char* kTwoSeatsAreDown =
+    "No answer can leave, since no second seat could hold it. Start either of the other machines, "
+    "or give its disk room. `abreast serve-alone` answers without them, and this machine's loss would "
+    "then lose those answers.";
 
 // A backup may not know yet that its disk counts. If it doesn't, the primary decides.
 static bool may_go_back_to_disks(const Replica& replica) {
@@ -156,9 +160,9 @@ void Node::note_history() {
 // Unlike settings come last, since they alone would let a takeover or a switchover work.
 Obstacle Node::obstacle() const {
   const Obstacle found = role_->obstacle();
-  const bool are_unlike =
-      found == Obstacle::kNone && replica_.has_unlike_partner && role_->is_in_step();
-  return are_unlike ? Obstacle::kUnlikeSettings : found;
+  if (found != Obstacle::kNone || !role_->is_in_step()) return found;
+  if (!replica_.seats.is_complete()) return Obstacle::kSeatAway;
+  return replica_.has_unlike_partner ? Obstacle::kUnlikeSettings : found;
 }
 
 std::string Node::note_on(Obstacle obstacle) const {
@@ -218,7 +222,7 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
   const bool is_allowed =
       now.obstacle == Obstacle::kBackupOnTrial ||
       now.obstacle == Obstacle::kPrimaryWithoutArbiter || now.obstacle == Obstacle::kDiskStruck ||
-      now.obstacle == Obstacle::kReplicaWithoutStorage ||
+      now.obstacle == Obstacle::kReplicaWithoutStorage || now.obstacle == Obstacle::kSeatAway ||
       now.obstacle == Obstacle::kUnlikeSettings || now.obstacle == Obstacle::kCertificateExpired;
   if (is_allowed && replica_.has_unlike_partner && !confirmed)
     return note_on(Obstacle::kUnlikeSettings);
@@ -423,6 +427,29 @@ Restoration Node::restore_record(bool confirmed) {
   return Restoration::kUnderWay;
 }
 
+bool Node::lacks_second_seat() const {
+  const std::optional<ArbiterSession>& session = replica_.session;
+  return session && session->is_replica() && session->record().epoch > 0 &&
+         replica_.seats.needs_second() && !role_->is_in_step() &&
+         std::ranges::none_of(replica_.seats.others(), [](const OtherSeat& seat) {
+           return seat.counts && seat.is_heard && seat.can_keep;
+         });
+}
+
+// A standby can't know what a silent keeper holds.
+std::optional<std::string> Node::serve_alone() {
+  std::optional<ArbiterSession>& session = replica_.session;
+  if (!session || !session->is_replica() || session->record().epoch == 0) {
+    return "Only the primary or the backup is sure to have all that clients were told. If neither "
+           "is left, see `abreast restore-record --revive`.";
+  }
+  if (!replica_.seats.needs_second()) return std::nullopt;
+  if (!lacks_second_seat()) return "A second seat is there, so no answer needs to leave alone.";
+  if (session->trust() == ArbiterSession::Trust::kForeign) return note_on_lost_record();
+  if (role_->prepare_to_revive()) session->serve_alone();
+  return std::nullopt;
+}
+
 Status Node::status() const {
   Status status{.malformed_packets = malformed_frames_ + ingress_.malformed()};
   if (replica_.guest) status.offsets = replica_.guest->offsets();
@@ -450,6 +477,10 @@ Status Node::status() const {
     status.note =
         "Requests keep crashing the server, so their clients are reset, and then barred. If sound "
         "requests do that, its state is spoilt: `abreast restart` starts it anew on its files.";
+  }
+  if (lacks_second_seat()) {
+    status.serving = false;
+    status.note = kTwoSeatsAreDown;
   }
   if (replica_.leaving && !status.is_protected) status.note = kWaitingToLeave;
   if (replica_.session && replica_.session->trust() != ArbiterSession::Trust::kSound) {

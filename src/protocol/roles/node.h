@@ -83,6 +83,9 @@ class Node {
   // An operator wants the record written over the arbiter's. Ask until it is done.
   // A state that is not provably the latest is revived if `confirmed`: see wire::Batch::kRevived.
   Restoration restore_record(bool confirmed);
+  // An operator lets this replica answer with no second seat, until one is back. Says why not, if
+  // it can't or need not.
+  std::optional<std::string> serve_alone();
   // An operator wants a checkpoint. False unless this is a primary that has a peer to send it to.
   bool request_checkpoint(Overwrite overwrite = Overwrite::kAlways) {
     return role_->request_checkpoint(overwrite);
@@ -125,6 +128,7 @@ class Node {
   Testimony testify() const;
   void keep_seat();
   Standing standing() const;
+  bool lacks_second_seat() const;
   std::string note_on_lost_record() const;
   void change_role();
   void note_history();

@@ -132,8 +132,7 @@ bool Primary::output_flows() const {
 }
 
 Time Primary::send_heartbeat() {
-  if (is_releasing_ && partner_releases())
-    is_releasing_ = !replica_.environment.frames_have_left();
+  if (is_releasing_ && partner_releases()) is_releasing_ = !replica_.environment.frames_have_left();
   if (peer_->has_detoured_frames() && replica_.environment.frames_have_left())
     peer_->on_detoured_frames_left();
   return peer_->beat(
@@ -213,8 +212,7 @@ void Primary::issue_input(bool may_cut) {
 
 // What a guest is about to send again would otherwise leave twice.
 Time Primary::release() {
-  if (partner_releases() || !replica_.egress.has_lease() || is_resending())
-    return Time::max();
+  if (partner_releases() || !replica_.egress.has_lease() || is_resending()) return Time::max();
   replica_.outflow.flush();
   comparator_.release(replica_.clocks.now);
   released_at_ = replica_.clocks.now;
@@ -461,7 +459,8 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
 
 void Primary::on_guest_parked() {
   if (save_alone()) return;
-  // The record may have gone on since the last round, and the backup names the commit by the link's.
+  // The record may have gone on since the last round, and the backup names the commit by the
+  // link's.
   auto describe = [&] {
     store::Term term = term_of(session_.record());
     term.epoch = peer_->epoch();
@@ -489,12 +488,11 @@ void Primary::on_guest_question(const wire::FileQuestion& question) {
 bool Primary::on_message(const Message& message) {
   if (!peer_ || peer_->lost()) return false;
   if (message.epoch != peer_->epoch()) {
-    if (const auto* promoted = std::get_if<Promoted>(&message.body)) 
+    if (const auto* promoted = std::get_if<Promoted>(&message.body))
       return on_promoted(*promoted, message.epoch);
     // The old primary's heartbeats and pings go on until it hears of the switchover.
-    return message.epoch < peer_->epoch() &&
-           (std::holds_alternative<Heartbeat>(message.body) ||
-            std::holds_alternative<Ping>(message.body));
+    return message.epoch < peer_->epoch() && (std::holds_alternative<Heartbeat>(message.body) ||
+                                              std::holds_alternative<Ping>(message.body));
   }
   if (const auto* hello = std::get_if<Hello>(&message.body)) {
     if (!peer_->on_hello(*hello, replica_.self)) return false;

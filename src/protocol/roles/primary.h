@@ -1,6 +1,6 @@
 // The replica that clients send to. It numbers their input, and streams that and its guest's output
-// to the backup, which compares and releases. While it has no backup it releases what a keeper holds. It
-// finds itself a backup, and drops one that fails.
+// to the backup, which compares and releases. While it has no backup it releases what a keeper
+// holds. It finds itself a backup, and drops one that fails.
 #pragma once
 
 #include "protocol/datapath/checkpointer.h"
@@ -143,18 +143,18 @@ class Primary : public Role {
   void keep_joiner();
   void keep_backup();
   void drop_peer();
+  bool backup_may_leave() const;
   std::optional<std::string> peer_fault() const;
   Time arbiter_allows_until() const;
   Time lease_until() const;
   Time grant_until() const;
   // No answer can leave until a joiner is in the record.
   bool awaits_backup() const {
-    return replica_.settings.pause_when_alone && !session_.record().backup;
+    return replica_.settings.pause_when_alone && !session_.record().backup && !session_.record().serves_alone;
   }
   // Nor while no keeper is at work.
   bool clients_await_joiner() const {
-    return !session_.record().backup && durability_.holds_output() &&
-           !durability_.keeper().stands_in() && !durability_.is_alone();
+    return awaits_backup() || (!session_.record().backup && !durability_.keeper().stands_in() && !durability_.is_alone());
   }
   void note_spare(const HeartbeatAck& ack);
   bool lets_joiner_cut() const;
@@ -215,7 +215,7 @@ class Primary : public Role {
   WayChanges way_changes_;
   Parting backups_parting_{replica_.settings.guest_timeout};
   PartnerStage stage_ = PartnerStage::kNone;
-  std::optional<Peer> peer_;  // from kGreeting on
+  std::optional<Peer> peer_;                  // from kGreeting on
   std::optional<Checkpointer> checkpointer_;  // from kCopying on
   std::optional<ReplicationStream> stream_;   // likewise
   std::optional<DialBack> dial_back_;         // likewise
@@ -231,7 +231,7 @@ class Primary : public Role {
   std::optional<Clearance> sent_clearance_;
   InputLog input_log_{replica_.environment, replica_.disk, replica_.settings.logs_input};
   Durability durability_{replica_.environment, replica_.settings, replica_.clocks, replica_.disk,
- input_log_};
+                         input_log_};
   MiscompareRate miscompare_rate_;
   wire::Repeats sent_repeats_ = wire::Repeats::kNever;
   uint64_t last_orders_batch_ = 0;

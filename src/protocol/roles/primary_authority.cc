@@ -30,7 +30,7 @@ Time Primary::arbiter_allows_until() const {
   if (founding_ || session_.trust() == ArbiterSession::Trust::kForeign) return Time::min();
   Time by_arbiter = session_.vouched_at() + kArbiterLeaseLasts;
   if (!session_.record().backup) {
-    if (settings.pause_when_alone) return Time::min();
+    if (awaits_backup()) return Time::min();
     const Seats& seats = replica_.seats;
     return seats.needs_second() ? std::min(by_arbiter, seats.backed_at() + kArbiterLeaseLasts)
                                 : by_arbiter;
@@ -39,8 +39,7 @@ Time Primary::arbiter_allows_until() const {
 }
 
 Time Primary::lease_until() const {
-  if (session_.is_silenced_by_swap() || is_demoted())
-    return Time::min();
+  if (session_.is_silenced_by_swap() || is_demoted()) return Time::min();
   if (!session_.record().backup) return arbiter_allows_until();
   return std::min(peer_ ? peer_->lease_until() : Time::min(), arbiter_allows_until());
 }
@@ -83,7 +82,9 @@ void Primary::note_spare(const HeartbeatAck& ack) {
   replica_.has_warm_spare |= ack.counts_on_spare != 0;
 }
 
-bool Primary::lets_joiner_cut() const { return clients_await_joiner() || controller_.lets_joiner_cut(); }
+bool Primary::lets_joiner_cut() const {
+  return clients_await_joiner() || controller_.lets_joiner_cut();
+}
 
 // Only once the guest is up, so a server that can't start doesn't use up the operator's word.
 void Primary::claim_first_epoch() {
@@ -161,9 +162,18 @@ bool Primary::prepare_to_revive() {
   return true;
 }
 
+// Without it, no answer would leave unless the third seat kept the commits.
+bool Primary::backup_may_leave() const {
+  return backups_parting_.is_safe() &&
+         (stage_ < PartnerStage::kEnrolled ||
+          std::ranges::any_of(replica_.seats.others(), [&](const OtherSeat& seat) {
+            return is_fit(seat) && seat.name != peer_->member().value().name;
+          }));
+}
+
 std::optional<std::string> Primary::peer_fault() const {
   if (!peer_) return "the backup was gone";
-  if (auto fault = peer_->fault(backups_parting_.is_safe())) return fault;
+  if (auto fault = peer_->fault(backup_may_leave())) return fault;
   if (checkpointer_ && checkpointer_->resync_is_stuck()) return kResyncStoodStill;
   if (paused() && checkpointer_->still_for() > replica_.settings.hold_limit) {
     return "a switchover took too long";
@@ -178,11 +188,11 @@ std::optional<std::string> Primary::peer_fault() const {
 bool Primary::accepts_link() const {
   if (deploy_.holds_guest() || keeps_way_back()) return false;
   // A new service's resync would stand still until its first checkpoint was on the disk.
-  if (first_epoch_ == 0 && replica_.disk.saved().state == DiskHealth::kCatchingUp)
-    return false;
+  if (first_epoch_ == 0 && replica_.disk.saved().state == DiskHealth::kCatchingUp) return false;
   return replica_.settings.mode != Mode::kSolo && !peer_ && !founding_ && !session_.swapping() &&
          !session_.record().backup && session_.trust() == ArbiterSession::Trust::kSound &&
-         (awaits_backup() || (started() && (controller_.admits_backup() || clients_await_joiner())));
+         (awaits_backup() ||
+          (started() && (controller_.admits_backup() || clients_await_joiner())));
 }
 
 void Primary::on_link_up() {
@@ -203,9 +213,10 @@ void Primary::on_link_down(const std::string& reason) {
 }
 
 void Primary::on_guest_lost(const std::string& how) {
-  const bool is_only_copy = replica_.settings.mode == Mode::kSolo
-                                ? replica_.disk.saved().position.batch == 0 && first_epoch_ == 0
-                                : first_epoch_ == 0 && durability_.cleared().batch == 0 && !has_cut();
+  const bool is_only_copy =
+      replica_.settings.mode == Mode::kSolo
+          ? replica_.disk.saved().position.batch == 0 && first_epoch_ == 0
+          : first_epoch_ == 0 && durability_.cleared().batch == 0 && !has_cut();
   if (is_only_copy && !session_.swapping()) {
     return replica_.environment.fail(
         fmt::format("The guest {}, and no backup has its state.", how));

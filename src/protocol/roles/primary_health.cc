@@ -9,6 +9,7 @@ namespace abreast::replica {
 
 // The longest stall that is promised.
 constexpr Duration kNotServingOnceStuckFor = 2s;
+constexpr int kStalledAtGuestTimeouts = 3;
 
 void Primary::bear_pauses() {
   if (!peer_) return;
@@ -22,6 +23,10 @@ void Primary::bear_pauses() {
 void Primary::examine() {
   const Clocks& clocks = replica_.clocks;
   triage_.examine_primary(symptoms());
+  // A guest that has the processor would take as long on another machine.
+  replica_.seats.set_stalled(!session_.record().backup && !deploy_.holds_guest() &&
+                             batcher_.guest_stuck_for() > kStalledAtGuestTimeouts * std::max(replica_.settings.guest_timeout, kDefaultGuestTimeout) &&
+                             !controller_.guest_has_processor());
   replica_.health.cross_check.follow_bounces(replica_.egress.has_lease());
   if (session_.record().backup && peer_) vouch_for_itself();
   backups_parting_.advance(
@@ -120,8 +125,7 @@ void Primary::announce() {
 }
 
 Hearing Primary::hearing() const {
-  if (!replica_.settings.shared_mac || !peer_ || !partner_releases())
-    return Hearing::kNotAsked;
+  if (!replica_.settings.shared_mac || !peer_ || !partner_releases()) return Hearing::kNotAsked;
   Hearing backups = peer_->last_ack().hearing;
   if (backups != Hearing::kAll && backups != Hearing::kPart) return Hearing::kBackupDeaf;
   if (!replica_.health.shared_mac.is_heard()) return Hearing::kPrimaryDeaf;

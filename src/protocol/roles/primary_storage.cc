@@ -14,14 +14,13 @@ void Primary::update_clearance() {
                     .may_answer_alone = !seats.needs_second(),
                     .makes_commits = makes_commits(),
                     .has_joiner = peer_.has_value(),
-.is_paired = stage_ >= PartnerStage::kEnrolled,
+                    .is_paired = stage_ >= PartnerStage::kEnrolled,
                     .last_cut = last_cut_.batch,
                     .covered = gate.covered()});
   seats.note_cleared(durability_.cleared());
   gate.open_through(durability_.safe_through());
   replica_.outflow.set_alone(durability_.is_alone());
-  if (partner_releases() && !is_demoted())
-    send_clearance();
+  if (partner_releases() && !is_demoted()) send_clearance();
   const std::string& keeper = durability_.keeper().name();
   if (keeper == logged_keeper_) [[likely]]
     return;
@@ -45,7 +44,8 @@ void Primary::keep_disks() {
   replica_.replaced_for_disk_at = replica_.clocks.now;
   is_replacing_backup_ = !durability_.own_absence();
   if (is_replacing_backup_) return;
-  replica_.environment.log("This machine's disk is slow or failing, so it makes way for the spare.");
+  replica_.environment.log(
+      "This machine's disk is slow or failing, so it makes way for the spare.");
   replica_.switchover.ask(replica_.clocks.now);
 }
 
@@ -79,9 +79,8 @@ void Primary::log_batch(const wire::Consumed& consumed) {
                               consumed.deadlocks != 0 || last_cut_.may_be_dying != 0;
   const bool is_known =
       consumed.repeats == wire::Repeats::kExactly || replica_.settings.logs_unread_code;
-  const bool is_logged = is_known && has_twin && durability_.may_use_logs() &&
-                         !may_be_failing && !deploy_.is_under_way() &&
-                         !miscompare_rate_.is_high(replica_.clocks.now);
+  const bool is_logged = is_known && has_twin && durability_.may_use_logs() && !may_be_failing &&
+                         !deploy_.is_under_way() && !miscompare_rate_.is_high(replica_.clocks.now);
   const BatchFacts facts{{consumed.batch, is_logged ? consumed.repeats : wire::Repeats::kNever},
                          guest_.draws()};
   input_log_.on_facts(facts);
@@ -100,7 +99,8 @@ bool Primary::output_leaves_by_log() const {
 // When the disks, or a keeper, next need a checkpoint.
 Time Primary::next_save() const {
   const Time again_at = last_cut_at_ + tuning::kSaveAgainAfter;
-  const bool has_taker = replica_.settings.stores || durability_.keeper().is_on() || stage_ >= PartnerStage::kEnrolled;
+  const bool has_taker =
+      replica_.settings.stores || durability_.keeper().is_on() || stage_ >= PartnerStage::kEnrolled;
   if (!durability_.holds_output() || !has_taker) {
     const bool is_wanted = durability_.anchor_is_old() || (save_is_requested_ && !has_cut());
     return is_wanted ? again_at : Time::max();
@@ -112,15 +112,14 @@ Time Primary::next_save() const {
     return last_cut_at_ + replica_.settings.save_beside_log_every;
   if (needed > last_cut_.batch || is_requested) {
     // The checkpoints that queue behind a sync share the next, so a slow disk needs fewer.
-    const Duration gap =
-        std::min(spacing, std::max(tuning::kSaveSpacing, durability_.wait() / tuning::kSavesInSlowSync));
+    const Duration gap = std::min(
+        spacing, std::max(tuning::kSaveSpacing, durability_.wait() / tuning::kSavesInSlowSync));
     // A guest that is behind needs most of its time. For a pair, the checkpointer sees to that.
     return last_cut_at_ + (has_cut() ? gap : std::max(gap, controller_.checkpoint_rest({})));
   }
   // A disk that was behind, or failing, has left checkpoints out.
-  const bool is_behind =
-      durability_.safe_through() < needed || durability_.own_absence() ||
- durability_.partners_absence() || durability_.anchor_is_old();
+  const bool is_behind = durability_.safe_through() < needed || durability_.own_absence() ||
+                         durability_.partners_absence() || durability_.anchor_is_old();
   // Only a save shows that the guest outruns a joiner, and each must fit the link's queue.
   const bool resyncs = checkpointer_ && !has_cut() && !controller_.pushes_back();
   return is_behind || resyncs ? again_at : last_cut_at_ + tuning::kIdleSaveEvery;
@@ -129,8 +128,7 @@ Time Primary::next_save() const {
 // A server that is still filling its memory is spared the tracking, unless somebody waits.
 bool Primary::makes_commits() const {
   return (replica_.settings.stores || replica_.settings.mode != Mode::kSolo) && started() &&
-         !keeps_way_back() &&
-         replica_.clocks.now >= may_save_at_ &&
+         !keeps_way_back() && replica_.clocks.now >= may_save_at_ &&
          (has_listened_ || has_dialled_ || !replica_.outflow.gate().empty() ||
           last_cut_.batch != 0);
 }
@@ -242,7 +240,8 @@ void Primary::restart_saving() {
 Obstacle Primary::disks_obstacle() const {
   const std::optional<DiskHealth> absence =
       std::max(durability_.own_absence(), durability_.partners_absence());
-  if (!absence) return durability_.is_half_stored() ? Obstacle::kReplicaWithoutStorage : Obstacle::kNone;
+  if (!absence)
+    return durability_.is_half_stored() ? Obstacle::kReplicaWithoutStorage : Obstacle::kNone;
   return absence == DiskHealth::kCatchingUp ? Obstacle::kDiskCatchingUp : Obstacle::kDiskStruck;
 }
 
@@ -251,7 +250,8 @@ void Primary::describe_disks(Status& status) const {
   status.has_unsaved_order = durability_.safe_through() < last_orders_batch_;
   status.keeper = durability_.keeper().name();
   const bool has_none = durability_.safe_through() == 0 && !session_.record().backup;
-  if (!status.serving || (!has_none && durability_.wait() < tuning::kNotServingOnceDisksTake)) return;
+  if (!status.serving || (!has_none && durability_.wait() < tuning::kNotServingOnceDisksTake))
+    return;
   status.serving = status.is_protected = false;
   status.note = note_on_wait();
 }

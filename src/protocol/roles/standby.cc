@@ -7,8 +7,6 @@
 namespace abreast::replica {
 namespace {
 
-// Less often than its primary, or it would take that for dead.
-constexpr Duration kTouchEvery = 60ms;
 constexpr Duration kWelcomeComesWithin = 4s;
 constexpr Duration kDialEvery = 300ms;
 constexpr Duration kGuestParksWithin = 2s;
@@ -48,7 +46,7 @@ Time Standby::advance() {
   }
   if (successor()) return now;
   if (is_calling_ && now > dialled_at_ + kWelcomeComesWithin) hang_up();
-  session_.advance(kTouchEvery);
+  session_.advance(replica_.settings.touch_interval);
   if (replica_.health.triage.is_fit_to_join()) return now + replica_.settings.heartbeat;
   return std::min(replica_.health.gateway_probe.probe(), now + replica_.settings.heartbeat);
 }
@@ -78,9 +76,19 @@ bool Standby::may_rejoin() const {
          replica_.clocks.now >= session_.epoch_began_at() + deference;
 }
 
-bool Standby::guest_is_needed() const { return !replica_.settings.stores; }
+// The disk has its state, or a later commit has been cleared.
+bool Standby::guest_is_needed() const {
+  return !replica_.settings.stores && replica_.seats.own_word().stock.floor <= session_.state();
+}
 
-bool Standby::may_end() const { return true; }
+// Until two other machines are whole, a keeper's tail needs this one's state.
+bool Standby::may_end() const {
+  return !winner_is_silent() && !session_.swapping() &&
+         std::ranges::any_of(replica_.seats.others(), [&](const OtherSeat& seat) {
+           return seat.name != session_.record().primary.name && seat.counts && seat.is_heard &&
+                  seat.tail.is_whole && seat.tail.last().epoch == session_.record().epoch;
+         });
+}
 
 void Standby::rejoin() {
   if (!guest_is_at_rest()) return bring_guest_to_rest();
