@@ -163,7 +163,8 @@ void Faults::strike(const std::string& moment) {
     last->second = world_.now() + length;
   }
   world_.true_causes.insert(last_causes_.begin(), last_causes_.end());
-  const bool for_all = kind == Kind::kCutArbiter && choose("for_all", random_.percent(50) && !world_.scenario.only_faulty);
+  const bool for_all = kind == Kind::kCutArbiter &&
+                       choose("for_all", random_.percent(50) && !world_.scenario.only_faulty);
   world_.pair_rule->on_fault(is_of_one_machine(kind) && !for_all ? &victim : nullptr);
   inflict(kind, victim, length, for_all || kind != Kind::kCutArbiter);
   // At once, because what a fault sets off may be over in a millisecond.

@@ -274,7 +274,8 @@ void Host::read_frames() {
 
 void Host::read_guest() {
   // Sometimes it is caught in the middle of a batch.
-  while (running() && runs_guest() && !process_->guest->output().empty() && !world_.random.percent(3)) {
+  while (running() && runs_guest() && !process_->guest->output().empty() &&
+         !world_.random.percent(3)) {
     Buffer record = std::move(process_->guest->output().front());
     process_->guest->output().pop_front();
     process_->node->on_guest_record(record);

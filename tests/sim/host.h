@@ -35,7 +35,8 @@ class Host final : public replica::Environment {
   }
   // It is paused, or its guest hangs.
   bool is_stopped() const {
-    return world_.now() < process_->paused_until || (process_->guest && world_.now() < process_->guest->hung_until());
+    return world_.now() < process_->paused_until ||
+           (process_->guest && world_.now() < process_->guest->hung_until());
   }
   bool is_awake() const { return running() && process_->paused_until <= world_.now(); }
   Time paused_until() const { return process_->paused_until; }

@@ -140,7 +140,8 @@ void Oracle::on_arbiter_write(const Host& host, const replica::Record& written,
 }
 
 void Oracle::on_new_record(const replica::Record& record, bool restores) {
-  const bool recovers = record_.epoch != 0 && !record_.names(record.primary) && record.epoch > record_.epoch;
+  const bool recovers =
+      record_.epoch != 0 && !record_.names(record.primary) && record.epoch > record_.epoch;
   // Its clock may have lost the length of the outage, which only a time of day could tell it.
   if (recovers) greatest_lead_ = Duration::min();
   bool follows = record.epoch >= record_.epoch &&
@@ -241,7 +242,8 @@ void Oracle::before_discarding_state(const Host& host) {
     return each->kept_holding().last().epoch >= record_.epoch;
   });
   world_.require(standby() != &host || !backup_knows_its_place_ || is_overtaken ||
-                     has_released_after(record_.epoch - 1) || (is_on_disks && host.guest_has_hung()),
+                     has_released_after(record_.epoch - 1) ||
+                     (is_on_disks && host.guest_has_hung()),
                  "rule 21: {} threw its state away while the record counted on it", host.name());
 }
 

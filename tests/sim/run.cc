@@ -107,8 +107,7 @@ class Director {
   void check_holds() {
     Holds& holds = world_.oracle->holds();
     const Host* primary = world_.oracle->primary();
-    if (primary == nullptr || primary->is_stopped() ||
-        !world_.faults->stalls_are_limited() ||
+    if (primary == nullptr || primary->is_stopped() || !world_.faults->stalls_are_limited() ||
         world_.arbiter_troubles + world_.arbiter_cuts[primary->index()] > 0) {
       return holds.excuse();
     }
@@ -307,7 +306,10 @@ void World::reached(Step step, const Host& host) {
 
 Host& World::choose_machine(const std::string& name, Host& drawn) {
   auto place_of = [&](const Host& host) -> std::string {
-    return &host == oracle->primary() ? "primary" : &host == oracle->partner() ? "backup" : host.runs_guest() ? "spare" : "keeper";
+    return &host == oracle->primary()   ? "primary"
+           : &host == oracle->partner() ? "backup"
+           : host.runs_guest()          ? "spare"
+                                        : "keeper";
   };
   const std::string place = script.choose(name, place_of(drawn));
   if (place != "primary" && place != "backup" && place != "spare" && place != "keeper")

@@ -62,7 +62,8 @@ void Durability::lead(const Situation& situation) {
   if (situation.has_joiner) joiner_expected_at_ = clocks_.awake;
   wants_keeper(situation) ? keeper_.advance(record, situation.seats, situation.last_cut)
                           : keeper_.stop();
-  // Until it is whole a second machine's loss would take the state, so a loser that is to stop waits.
+  // Until it is whole a second machine's loss would take the state, so a loser that is to stop
+  // waits.
   const auto could_join = [](const OtherSeat& seat) { return seat.runs_guest && is_fit(seat); };
   const bool is_awaited = std::ranges::any_of(situation.seats, &OtherSeat::is_leaving) &&
                           std::ranges::none_of(situation.seats, could_join);

@@ -330,8 +330,8 @@ inline constexpr size_t kMaxBytesInFlight = 4 << 20;
 inline constexpr size_t kMaxOutputInFlight = 4 << 20;
 inline constexpr size_t kMaxHeldBytes = 64 << 20;
 // Guests drift apart without any miscompare, and it all has to be put back in one pause some day.
-// This bounds that pause, but not while the twins' threads wait for different things. A link of less
-// than 1 Gbit/s lowers it: see DriftBound.
+// This bounds that pause, but not while the twins' threads wait for different things. A link of
+// less than 1 Gbit/s lowers it: see DriftBound.
 inline constexpr uint64_t kMaxStaleBytes = 48 << 20;
 inline constexpr Duration kCompareWaitsEvery = 100ms;
 // At this many times its bound, the drift would leave too little of the 2 s after a takeover.

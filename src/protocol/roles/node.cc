@@ -19,7 +19,8 @@ constexpr const char* kWaitingToLeave =
     "have the state. SIGKILL ends it at once, with whatever state only it has.";
 constexpr const char* kTwoSeatsAreDown =
     "No answer can leave, since no second seat could hold it. Start either of the other machines, "
-    "or give its disk room. `abreast serve-alone` answers without them, and this machine's loss would "
+    "or give its disk room. `abreast serve-alone` answers without them, and this machine's loss "
+    "would "
     "then lose those answers.";
 
 // A backup may not know yet that its disk counts. If it doesn't, the primary decides.
@@ -66,9 +67,8 @@ void Node::keep_seat() {
   session->follow_seats();
   note_history();
   const bool is_replica = session->is_replica();
-  if ((session->is_stale() && is_replica) ||
-      (session->has_gone_back() && !session->is_reviving() &&
-       (replica_.settings.stores || !is_replica))) {
+  if ((session->is_stale() && is_replica) || (session->has_gone_back() && !session->is_reviving() &&
+                                              (replica_.settings.stores || !is_replica))) {
     role_->end_as_stale();
     change_role();
   }
@@ -390,7 +390,8 @@ Testimony Node::testify() const {
                 .floor = seats.own_word().stock.floor,
                 .last_commit = seats.own_word().stock.last_commit(),
                 .versions = own_versions()};
-  for (const auto& [address, each] : seats.acquaintances().all()) own.acquaintances.push_back(address);
+  for (const auto& [address, each] : seats.acquaintances().all())
+    own.acquaintances.push_back(address);
   if (!replica_.session || !replica_.session->record().names(replica_.self)) {
     own.latest_seen = seats.record();
     role_->testify(own);
@@ -495,7 +496,8 @@ Status Node::status() const {
 std::string Node::note_on_lost_record() const {
   const ArbiterSession& session = *replica_.session;
   if (session.has_gone_back()) {
-    return "This machine has been put back to an earlier moment, so its replica stays silent. If no "
+    return "This machine has been put back to an earlier moment, so its replica stays silent. If "
+           "no "
            "other has the state, `abreast restore-record --revive` serves this one's.";
   }
   if (session.rival()) {

@@ -51,9 +51,7 @@ Time Standby::advance() {
   return std::min(replica_.health.gateway_probe.probe(), now + replica_.settings.heartbeat);
 }
 
-bool Standby::winner_is_silent() const {
-  return replica_.seats.primary_is_lost();
-}
+bool Standby::winner_is_silent() const { return replica_.seats.primary_is_lost(); }
 
 // The record may name it as the backup, if it was enrolled just as it gave up a join.
 void Standby::claim() {
