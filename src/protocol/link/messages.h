@@ -19,11 +19,11 @@
 #include "protocol/health/hearing.h"
 #include "protocol/health/path_probe.h"
 #include "protocol/health/triage.h"
+#include "protocol/link/clearance.h"
 #include "protocol/link/terms.h"
 #include "protocol/lockstep/divergence.h"
 #include "protocol/lockstep/rewriter.h"
 #include "protocol/lockstep/summary.h"
-#include "protocol/membership/disk_roll.h"
 #include "protocol/membership/history.h"
 #include "protocol/membership/obstacle.h"
 #include "protocol/membership/record.h"
@@ -63,9 +63,10 @@ struct Heartbeat {
   int64_t ack_sent_ns = 0;
   int64_t timeout_ns = 0;  // the backup must bear a silence this long, which follows the round trip
   int64_t queueing_ns = 0;  // for the backup's Pacer
-  uint32_t throttles_feed = 0;
-  uint32_t guest_is_at_work = 0;  // see Controller::guest_off_work_for()
-  uint64_t sound_batch = 0;       // see RunawayGuard
+  uint16_t throttles_feed = 0;
+  uint16_t most_drift_mib = tuning::kMaxStaleBytes >> 20;  // see DriftBound
+  uint32_t guest_is_at_work = 0;                           // see Controller::guest_off_work_for()
+  uint64_t sound_batch = 0;                                // see RunawayGuard
   // The health section.
   GatewayNews gateway;
   DeliveryNews delivery;

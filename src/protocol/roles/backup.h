@@ -6,7 +6,7 @@
 #include "protocol/datapath/installer.h"
 #include "protocol/datapath/releaser.h"
 #include "protocol/datapath/replay_log.h"
-#include "protocol/durable/input_log.h"
+#include "protocol/durable/durability.h"
 #include "protocol/flow/copier_watch.h"
 #include "protocol/flow/input_codec.h"
 #include "protocol/roles/role.h"
@@ -66,6 +66,10 @@ class Backup : public Role, private lockstep::Outlet {
   bool holds_checkpoint(const Cut& cut, bool overwrites);
   bool may_keep_aside(const Cut& cut) const;
   bool undoes_drift(const Cut& cut) const;
+  // In times its bound.
+  bool has_drifted(uint64_t times = 1) const {
+    return replica_.environment.stale_image_bytes() > (times * heartbeat_.most_drift_mib << 20);
+  }
   void pass(const Cut& cut);
   void keep_aside();
   void start_from(uint64_t batch);
@@ -140,12 +144,15 @@ class Backup : public Role, private lockstep::Outlet {
 
   Guest& guest_;
   const uint64_t epoch_;
+  const store::Term term_;
   const Member primary_;
 
   lockstep::Comparator& comparator_;
   InputDecoder input_decoder_;
   Installer installer_;
   InputLog input_log_{replica_.environment, replica_.disk, replica_.settings.logs_input};
+  Durability durability_{replica_.environment, replica_.settings, replica_.clocks, replica_.disk,
+                         input_log_};
   Releaser releaser_{comparator_, replica_.recent_resets, replica_.clocks, replica_.settings.mode,
                      input_log_.is_on() ? &input_log_ : nullptr};
   // What follows the cut that will wake the guest, with how long it had waited. The guest must not
@@ -187,7 +194,8 @@ class Backup : public Role, private lockstep::Outlet {
   std::optional<Record> exchange_asked_of_;  // what a switchover's swap expects
   Stance stance_ = Stance::kAgreeing;
 
-  std::optional<Clearance> clearance_;
+  std::deque<uint64_t> passed_;  // the batches of the cuts whose checkpoints are yet to come
+  bool has_clearance_ = false;
   std::optional<Saved> reported_saved_;
 
   wire::Consumed consumed_;  // the guest's latest

@@ -30,7 +30,7 @@ Time Primary::arbiter_allows_until() const {
   if (founding_ || session_.trust() == ArbiterSession::Trust::kForeign) return Time::min();
   Time by_arbiter = session_.vouched_at() + kArbiterLeaseLasts;
   if (!session_.record().backup) {
-    if (settings.pause_when_alone) return Time::min();
+    if (awaits_backup()) return Time::min();
     const Seats& seats = replica_.seats;
     return seats.needs_second() ? std::min(by_arbiter, seats.backed_at() + kArbiterLeaseLasts)
                                 : by_arbiter;
@@ -39,8 +39,7 @@ Time Primary::arbiter_allows_until() const {
 }
 
 Time Primary::lease_until() const {
-  if (session_.is_silenced_by_swap() || switchover_phase_ == SwitchoverPhase::kDemoted)
-    return Time::min();
+  if (session_.is_silenced_by_swap() || is_demoted()) return Time::min();
   if (!session_.record().backup) return arbiter_allows_until();
   return std::min(peer_ ? peer_->lease_until() : Time::min(), arbiter_allows_until());
 }
@@ -83,7 +82,9 @@ void Primary::note_spare(const HeartbeatAck& ack) {
   replica_.has_warm_spare |= ack.counts_on_spare != 0;
 }
 
-bool Primary::lets_joiner_cut() const { return awaits_backup() || controller_.lets_joiner_cut(); }
+bool Primary::lets_joiner_cut() const {
+  return clients_await_joiner() || controller_.lets_joiner_cut();
+}
 
 // Only once the guest is up, so a server that can't start doesn't use up the operator's word.
 void Primary::claim_first_epoch() {
@@ -98,15 +99,15 @@ void Primary::keep_joiner() {
   std::optional<std::string> fault = peer_fault();
   backups_tenure_ = fault ? Tenure::kEnding : Tenure::kWelcome;
   if (fault) {
-    if (peer_->may_release() && replica_.outflow.discards()) return;
+    if (peer_->may_release() && partner_releases()) return;
     note_ = fmt::format("A backup could not join: {}.", *fault);
     session_.never_mind();
     return drop_peer();
   }
-  if (!checkpointer_) return;
-  bool has_state = checkpointer_->last_confirmed() > 0 && joiner_has_installed_;
   // One that is about to be given up for its silence would only cost an epoch.
-  if (!has_state || peer_->is_overdue() || !session_.arbiter_answers()) return;
+  if (stage_ != PartnerStage::kInstalled || peer_->is_overdue() ||
+      !replica_.seats.counts(peer_->member().value().name) || !session_.arbiter_answers())
+    return;
   Record next = session_.record();
   next.backup = peer_->member();
   next.standby.reset();
@@ -117,6 +118,7 @@ void Primary::keep_joiner() {
 }
 
 void Primary::keep_backup() {
+  if (stage_ == PartnerStage::kInstalled) enter(PartnerStage::kEnrolled);
   std::optional<std::string> fault = peer_fault();
   if (!fault) peer_->is_overdue() ? session_.prepare_to_swap() : session_.never_mind();
   // A sick primary still asks, to learn soon that it has been replaced.
@@ -140,16 +142,16 @@ void Primary::drop_peer() {
   replica_.environment.hang_up();
   end_save();
   if (checkpointer_) checkpointer_->abandon();
-  disks_.on_partner_gone();
-  switchover_phase_ = SwitchoverPhase::kNone;
+  durability_.on_partner_gone();
   replica_.switchover.fail(session_.record().reason);
   resume_releasing();
   backups_tenure_ = Tenure::kWelcome;
-  joiner_has_installed_ = is_replacing_backup_ = false;
+  is_replacing_backup_ = false;
   dial_back_.reset();
   stream_.reset();
   checkpointer_.reset();
   peer_.reset();
+  enter(PartnerStage::kNone);
 }
 
 // The revival may be written and its answer lost, so the old pair must not serve again meanwhile.
@@ -160,9 +162,18 @@ bool Primary::prepare_to_revive() {
   return true;
 }
 
+// Without it, no answer would leave unless the third seat kept the commits.
+bool Primary::backup_may_leave() const {
+  return backups_parting_.is_safe() &&
+         (stage_ < PartnerStage::kEnrolled ||
+          std::ranges::any_of(replica_.seats.others(), [&](const OtherSeat& seat) {
+            return is_fit(seat) && seat.name != peer_->member().value().name;
+          }));
+}
+
 std::optional<std::string> Primary::peer_fault() const {
   if (!peer_) return "the backup was gone";
-  if (auto fault = peer_->fault(backups_parting_.is_safe())) return fault;
+  if (auto fault = peer_->fault(backup_may_leave())) return fault;
   if (checkpointer_ && checkpointer_->resync_is_stuck()) return kResyncStoodStill;
   if (paused() && checkpointer_->still_for() > replica_.settings.hold_limit) {
     return "a switchover took too long";
@@ -177,14 +188,15 @@ std::optional<std::string> Primary::peer_fault() const {
 bool Primary::accepts_link() const {
   if (deploy_.holds_guest() || keeps_way_back()) return false;
   // A new service's resync would stand still until its first checkpoint was on the disk.
-  if (session_.record().disks.empty() && replica_.disk.saved().state == DiskHealth::kCatchingUp)
-    return false;
+  if (first_epoch_ == 0 && replica_.disk.saved().state == DiskHealth::kCatchingUp) return false;
   return replica_.settings.mode != Mode::kSolo && !peer_ && !founding_ && !session_.swapping() &&
          !session_.record().backup && session_.trust() == ArbiterSession::Trust::kSound &&
-         (awaits_backup() || (started() && controller_.admits_backup()));
+         (awaits_backup() ||
+          (started() && (controller_.admits_backup() || clients_await_joiner())));
 }
 
 void Primary::on_link_up() {
+  enter(PartnerStage::kGreeting);
   peer_.emplace(replica_.environment, replica_.clocks, replica_.settings, session_.record().epoch,
                 std::nullopt);
   peer_->send(0, Welcome{session_.record(), session_.version(), replica_.secret,
@@ -194,7 +206,6 @@ void Primary::on_link_up() {
 
 void Primary::on_link_down(const std::string& reason) {
   if (peer_) return peer_->lose(reason);
-  if (!replica_.settings.stores) return;
   replica_.environment.log(fmt::format("Cannot save the image: {}.", reason));
   if (deploy_.holds_guest()) give_up_deploy("This machine could not save its checkpoint.");
   deploy_.saver_failed = deploy_.holds_guest();
@@ -202,8 +213,11 @@ void Primary::on_link_down(const std::string& reason) {
 }
 
 void Primary::on_guest_lost(const std::string& how) {
-  if (session_.record().disks.empty() && !session_.record().backup && !session_.record().standby &&
-      !session_.swapping()) {
+  const bool is_only_copy =
+      replica_.settings.mode == Mode::kSolo
+          ? replica_.disk.saved().position.batch == 0 && first_epoch_ == 0
+          : first_epoch_ == 0 && durability_.cleared().batch == 0 && !has_cut();
+  if (is_only_copy && !session_.swapping()) {
     return replica_.environment.fail(
         fmt::format("The guest {}, and no backup has its state.", how));
   }
@@ -219,6 +233,7 @@ bool Primary::may_end() const {
 }
 
 void Primary::inherit(const InheritedLink& link) {
+  stage_ = PartnerStage::kEnrolled;
   peer_.emplace(replica_.environment, replica_.clocks, replica_.settings, session_.record().epoch,
                 session_.record().backup.value_or(Member{}));
   peer_->send(0, Promoted{session_.version()});
@@ -234,7 +249,7 @@ void Primary::inherit(const InheritedLink& link) {
   comparator_.count_all_as_inherited();
   last_cut_ = link.cut;
   last_cut_at_ = replica_.clocks.now;
-  meet_partners_disk();
+  meet_partners_disk(/*is_in_step=*/true);
   owed_batch_ = wire::Batch::kSwitchedOver;  // nothing was lost, so nothing is sent again
 }
 
@@ -260,21 +275,21 @@ bool Primary::may_switch_over() const {
 
 void Primary::demote_if_still() {
   if (!checkpointer_->stands_still() || session_.swapping() ||
-      disks_.cleared_batch() < std::min(last_cut_.batch, replica_.outflow.gate().covered()))
+      durability_.safe_through() < std::min(last_cut_.batch, replica_.outflow.gate().covered()))
     return;
   rto_recovery_.end();
   note_released();
   demoted_ = {replica_.clocks.now.time_since_epoch().count(),
               peer_->round_trip().timeout(replica_.settings).count()};
   peer_->send(checkpointer_->last_cut(), demoted_);
-  switchover_phase_ = SwitchoverPhase::kDemoted;
+  enter(PartnerStage::kDemoted);
   replica_.egress.silence();
 }
 
 // The arbiter would say the same, a round trip later. A backup's place gives no authority, so the
 // new primary's word for it is enough.
 bool Primary::on_promoted(const Promoted& promoted, uint64_t epoch) {
-  if (switchover_phase_ != SwitchoverPhase::kDemoted) return false;
+  if (!is_demoted()) return false;
   if (session_.record().epoch == peer_->epoch()) session_.on_exchanged(epoch, promoted.version);
   keep_session();
   return true;
@@ -282,7 +297,7 @@ bool Primary::on_promoted(const Promoted& promoted, uint64_t epoch) {
 
 void Primary::step_down() {
   const Record& record = session_.record();
-  if (switchover_phase_ != SwitchoverPhase::kDemoted || record.backup != replica_.self) {
+  if (!is_demoted() || record.backup != replica_.self) {
     replica_.primary_heard_at = released_at_;
     return become(record.stands_by(replica_.self) ? RoleName::kStandby : RoleName::kSpare,
                   fmt::format("{} is the primary in epoch {}: {}.", record.primary.name,
