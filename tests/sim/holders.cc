@@ -20,7 +20,9 @@ std::vector<const GuestMemory*> Holders::wholes_of(const Host& host) const {
 
 Holders::Hold Holders::hold_of(const Host& host, const HasSegment& has_segment) const {
   const Past& past = pasts_.at(host.index());
-  const auto has = [&](const GuestMemory* image) { return image != nullptr && has_segment(*image); };
+  const auto has = [&](const GuestMemory* image) {
+    return image != nullptr && has_segment(*image);
+  };
   if (std::ranges::any_of(wholes_of(host), has) || std::ranges::any_of(past.wholes, has_segment))
     return Hold::kWhole;
   if (has(host.kept_image())) return has_base(host) ? Hold::kTail : Hold::kTailWithoutBase;
@@ -38,7 +40,8 @@ bool Holders::has_base(const Host& keeper) const {
 
 void Holders::check(uint16_t port, const HasSegment& has_segment) {
   std::array<int, 4> counts{};
-  for (const auto& host : world_.hosts) ++counts.at(static_cast<size_t>(hold_of(*host, has_segment)));
+  for (const auto& host : world_.hosts)
+    ++counts.at(static_cast<size_t>(hold_of(*host, has_segment)));
   const auto [nothing, baseless, tails, wholes] = counts;
   if (wholes >= 2) return;
   world_.count("segments that a keeper's tail held");

@@ -1,4 +1,5 @@
-// Judges every frame that speaks for the service, and every change of the record, by P1, P5, P6 and P8.
+// Judges every frame that speaks for the service, and every change of the record, by P1, P5, P6 and
+// P8.
 //
 // It takes no replica's word for those. It looks into the guests' memory, and at what the arbiter
 // has done.
@@ -52,9 +53,9 @@ class Oracle {
   // The new primary's last stamp has waited in the queues for that long.
   void on_takeover_behind(Duration queues) { queued_stamps_ += queues; }
   void on_protected() {
- backup_knows_its_place_ = true;
- holders_.on_protected();
- }
+    backup_knows_its_place_ = true;
+    holders_.on_protected();
+  }
   // It `restores` if it counts more restorations than what it overwrote, if anything.
   void on_new_record(const replica::Record& record, bool restores);
   void on_revival();

@@ -65,8 +65,8 @@ struct Heartbeat {
   int64_t queueing_ns = 0;  // for the backup's Pacer
   uint16_t throttles_feed = 0;
   uint16_t most_drift_mib = tuning::kMaxStaleBytes >> 20;  // see DriftBound
-  uint32_t guest_is_at_work = 0;  // see Controller::guest_off_work_for()
-  uint64_t sound_batch = 0;       // see RunawayGuard
+  uint32_t guest_is_at_work = 0;                           // see Controller::guest_off_work_for()
+  uint64_t sound_batch = 0;                                // see RunawayGuard
   // The health section.
   GatewayNews gateway;
   DeliveryNews delivery;

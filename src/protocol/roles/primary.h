@@ -150,11 +150,13 @@ class Primary : public Role {
   Time grant_until() const;
   // No answer can leave until a joiner is in the record.
   bool awaits_backup() const {
-    return replica_.settings.pause_when_alone && !session_.record().backup && !session_.record().serves_alone;
+    return replica_.settings.pause_when_alone && !session_.record().backup &&
+           !session_.record().serves_alone;
   }
   // Nor while no keeper is at work.
   bool clients_await_joiner() const {
-    return awaits_backup() || (!session_.record().backup && !durability_.keeper().stands_in() && !durability_.is_alone());
+    return awaits_backup() || (!session_.record().backup && !durability_.keeper().stands_in() &&
+                               !durability_.is_alone());
   }
   void note_spare(const HeartbeatAck& ack);
   bool lets_joiner_cut() const;

@@ -25,7 +25,9 @@ void Primary::examine() {
   triage_.examine_primary(symptoms());
   // A guest that has the processor would take as long on another machine.
   replica_.seats.set_stalled(!session_.record().backup && !deploy_.holds_guest() &&
-                             batcher_.guest_stuck_for() > kStalledAtGuestTimeouts * std::max(replica_.settings.guest_timeout, kDefaultGuestTimeout) &&
+                             batcher_.guest_stuck_for() >
+                                 kStalledAtGuestTimeouts * std::max(replica_.settings.guest_timeout,
+                                                                    kDefaultGuestTimeout) &&
                              !controller_.guest_has_processor());
   replica_.health.cross_check.follow_bounces(replica_.egress.has_lease());
   if (session_.record().backup && peer_) vouch_for_itself();
