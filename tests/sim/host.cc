@@ -231,7 +231,10 @@ void Host::go_round() {
   run_feeder();
   read_frames();
   if (!running()) return;
-  if (node.may_end()) return fail("Stopped.");
+  if (node.may_end()) {
+    world_.oracle->before_stopping(*this);
+    return fail("Stopped.");
+  }
   Time next = when_clock_shows(node.advance());
   if (running()) watch_deploy();
   if (process.is_overhearing && process.changed_role) notice_takeover();

@@ -247,6 +247,17 @@ void Oracle::before_discarding_state(const Host& host) {
                  "rule 21: {} threw its state away while the record counted on it", host.name());
 }
 
+// A planned stop is no failure, so it leaves the service able to lose another machine.
+void Oracle::before_stopping(const Host& host) {
+  if (standby() != &host) return;
+  const auto others = std::ranges::count_if(world_.hosts, [&](const auto& each) {
+    return each.get() != &host && each->name() != record_.primary.name &&
+           (each->kept_holding().is_whole || each->is(record_.backup.value_or(replica::Member{})));
+  });
+  world_.require(others > 0 || holders_.machines_robbed() > 0 || world_.faults->may_overlap(),
+                 "stop: {} ended before two other machines had the state", host.name());
+}
+
 void Oracle::on_frame(const Host& sender, Bytes bytes) {
   wire::Frame frame = wire::parse_frame(bytes).value_or(wire::Frame{});
   check_lease(sender);

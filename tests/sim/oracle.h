@@ -61,6 +61,7 @@ class Oracle {
   void on_revival();
   void on_stamp(const std::string& machine, Time stamp);
   void before_discarding_state(const Host& host);
+  void before_stopping(const Host& host);
 
   // The last record written, even if the arbiter has lost it since.
   const replica::Record& record() const { return record_; }

@@ -97,7 +97,13 @@ void ScriptedEnvironment::step_seat() {
     holding.reach = store::Reach::only(anchor_);
   kept_.kept = *std::exchange(unkept_, std::nullopt);
   holding.reach.extend(kept_.kept);
+  holding.is_whole = kept_.is_whole |= grows_tail_ || anchor_ == store::Position{};
   ++kept_.delivered_bytes;
+}
+
+store::KeptStatus ScriptedEnvironment::kept_status() {
+  if (anchor_ != store::Position{}) kept_.bytes_since_anchor = 0;
+  return kept_;
 }
 
 void ScriptedEnvironment::start_keeping(const std::string& address, const store::Term& /*term*/) {

@@ -159,7 +159,8 @@ class ScriptedEnvironment : public replica::Environment {
   void pin_anchor(const store::Position& commit) override { anchor_ = commit; }
   void start_keeping(const std::string& address, const store::Term& term) override;
   void stop_keeping() override { start_keeping("", {}); }
-  store::KeptStatus kept_status() override { return kept_; }
+  void grow_tail(bool grows) override { grows_tail_ = grows; }
+  store::KeptStatus kept_status() override;
   void describe_checkpoint(const store::Manifest& manifest) override {
     described_ = manifest.mark.position;
   }
@@ -204,6 +205,7 @@ class ScriptedEnvironment : public replica::Environment {
   store::KeeperStatus keeping_{.is_open = true};
   store::KeptStatus kept_;
   store::Position anchor_;
+  bool grows_tail_ = false;
   store::Position described_;
   std::optional<store::Position> unkept_;  // the last that was captured
 

@@ -1,9 +1,7 @@
-// Rules 20 and 21 with two scripted machines. The simulator has the third.
+// Rules 20, 21 and 25 with two scripted machines and a keeper. The simulator has spares and disks.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "protocol/flow/tuning.h"
-#include "support/known_bug.h"
 #include "support/scripted_pair.h"
 
 namespace abreast::replica {
@@ -24,6 +22,7 @@ class StandbyTest : public testing::Test {
   }
   ScriptedEnvironment& a() { return pair.machine('A'); }
   ScriptedEnvironment& b() { return pair.machine('B'); }
+  ScriptedEnvironment& c() { return pair.machine('C'); }
   Record record() const { return pair.arbiter.record(); }
   bool comes_to_stand_by(const std::string& name) {
     return pair.run_until([&] { return record().standby && record().standby->name == name; });
@@ -39,21 +38,97 @@ class StandbyTest : public testing::Test {
   support::Client* client = nullptr;
 };
 
+TEST_F(StandbyTest, TheSurvivorAnswersAtOnceAndNeverAlone) {
+  start(Warmth::kWarm);
+  pair.kill('B');
+  EXPECT_LT(wait_for_answer(), 200ms);
+  EXPECT_EQ(a().status().keeper, "C");
+  EXPECT_EQ(a().status().released_alone_bytes, 0U);
+}
+
+TEST_F(StandbyTest, APairIsNotProtectedWithoutItsThirdSeat) {
+  start(Warmth::kNone);
+  pair.kill('C');
+  EXPECT_TRUE(pair.run_until([&] { return a().status().obstacle == Obstacle::kSeatAway; }));
+  EXPECT_FALSE(b().status().is_protected);
+  EXPECT_LT(wait_for_answer(), 20ms);
+}
+
+TEST_F(StandbyTest, ABackupThatIsAskedToStopWaitsForTheThirdSeat) {
+  start(Warmth::kNone);
+  c().frozen = true;
+  pair.run(500ms);
+  b().node().leave();
+  EXPECT_FALSE(pair.run_until([&] { return !record().backup; }, 5s));
+  c().frozen = false;
+  EXPECT_TRUE(pair.run_until([&] { return b().node().may_end(); }));
+  EXPECT_TRUE(c().keeper_status().holding.is_whole);
+}
+
+TEST_F(StandbyTest, TheLoserKeepsIfTheThirdSeatGoes) {
+  start(Warmth::kNone);
+  b().node().leave();
+  b().image_held = true;
+  ASSERT_TRUE(pair.run_until([&] { return a().status().keeper == "C"; }));
+  pair.kill('C');
+  EXPECT_LT(wait_for_answer(), 500ms);
+  EXPECT_EQ(a().status().keeper, "B");
+  EXPECT_FALSE(pair.run_until([&] { return b().node().may_end(); }));
+}
+
+// The parameter is the machine that is left.
+class TwoSeatsAreDown : public StandbyTest, public testing::WithParamInterface<char> {
+ protected:
+  void SetUp() override {
+    start(Warmth::kNone);
+    EXPECT_NE(left().node().serve_alone(), std::nullopt);
+    pair.kill('C');
+    pair.kill(GetParam() == 'A' ? 'B' : 'A');
+    pair.run(10s);
+  }
+  ScriptedEnvironment& left() { return pair.machine(GetParam()); }
+};
+
+INSTANTIATE_TEST_SUITE_P(EitherReplica, TwoSeatsAreDown, testing::Values('A', 'B'));
+
+TEST_P(TwoSeatsAreDown, AndNoTimerOpensTheGate) {
+  EXPECT_EQ(pair.ask(*client, "two"), "");
+  EXPECT_FALSE(left().status().serving);
+  EXPECT_THAT(left().status().note, testing::HasSubstr("abreast serve-alone"));
+}
+
+TEST_P(TwoSeatsAreDown, AndAnOperatorLetsOneAnswerUntilASecondIsBack) {
+  ASSERT_EQ(left().node().serve_alone(), std::nullopt);
+  ASSERT_TRUE(pair.run_until([&] { return left().status().serving; }));
+  wait_for_answer();
+  const uint64_t alone = left().status().released_alone_bytes;
+  EXPECT_GT(alone, 0U);
+  pair.restart('C');
+  ASSERT_TRUE(pair.run_until([&] { return !record().serves_alone; }));
+  pair.run(10ms);
+  wait_for_answer();
+  EXPECT_EQ(left().status().released_alone_bytes, alone);
+  pair.kill('C');
+  EXPECT_EQ(pair.ask(*client, "three"), "");
+}
+
 TEST_F(StandbyTest, APlannedStopKeepsNobodyWaitingForASpareThatIsSlowToJoin) {
   start(Warmth::kWarm);
   b().node().leave();
   pair.run_until([&] { return !record().backup; }, 1s);
   const Duration waited = wait_for_answer();
-  support::known_bug(337, [&] { EXPECT_LT(waited / 1ms, 100); });
+  EXPECT_LT(waited / 1ms, 100);
 }
 
-TEST_F(StandbyTest, NoSignalIsCalledSafeWhileTheStandbyMayTakeOver) {
+TEST_F(StandbyTest, NoSignalIsCalledSafeUntilAKeeperHasIt) {
   start(Warmth::kWarm);
   pair.kill('B');
   ASSERT_TRUE(pair.run_until([&] { return a().status().record->standby.has_value(); }));
+  a().keeper_cut = true;
   ASSERT_TRUE(a().node().give({.kind = wire::Order::kSignal, .value = 1}));
-  pair.run(tuning::kPairingDeadline / 2);
+  pair.run(550ms);
   EXPECT_TRUE(a().status().has_unsaved_order);
+  a().keeper_cut = false;
   wait_for_answer();
   EXPECT_FALSE(a().status().has_unsaved_order);
 }
@@ -62,7 +137,7 @@ TEST_F(StandbyTest, ABackupThatIsPutOutTakesOverIfTheWinnerDies) {
   start(Warmth::kWarm);
   b().frozen = true;
   ASSERT_TRUE(comes_to_stand_by("B"));
-  pair.kill('A');
+  pair.kill('A');  // before its first commit
   b().frozen = false;
   ASSERT_TRUE(pair.run_until([&] { return b().status().serving; }));
   EXPECT_EQ(b().guests_started, 1);
@@ -96,7 +171,7 @@ TEST_F(StandbyTest, APrimaryThatWasOnlyHeldUpIsPairedWithAgainThoughItsResyncIsS
   ASSERT_TRUE(comes_to_stand_by("A"));
   a().frozen = false;
   a().image_held = true;
-  pair.run(tuning::kPairingDeadline + 200ms);
+  pair.run(1300ms);
   a().image_held = false;
   wait_for_answer();
   EXPECT_EQ(b().status().released_alone_bytes, 0U);
