@@ -108,7 +108,7 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request) {
     const bool revives = next.restoration > std::exchange(latest_, next).restoration;
     world_.oracle->on_new_record(next, revives);
   }
-  world_.oracle->on_arbiter_write(host, next, next == latest_);
+  world_.oracle->on_arbiter_write(host, next == latest_);
 }
 
 // An epoch with one seat is a founder's or an operator's. Without storage, seats that have all been

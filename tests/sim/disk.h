@@ -22,6 +22,7 @@ class Disk final : store::Disk {
   void stop() { is_running_ = false; }
   store::Store& store() { return *store_; }
   LogDisk& log() { return log_; }
+  const LogDisk& log() const { return log_; }
   Duration time_for_sync();
   // As of the last step that has taken its time.
   const store::Status& status() const { return status_; }

@@ -133,8 +133,7 @@ void Oracle::check_resets_have_left() {
   }
 }
 
-void Oracle::on_arbiter_write(const Host& host, const replica::Record& written,
-                              bool of_latest_record) {
+void Oracle::on_arbiter_write(const Host& host, bool of_latest_record) {
   wrote_at_.at(host.index()) = world_.now();
   backup_knows_its_place_ |= of_latest_record && partner() == &host;
 }

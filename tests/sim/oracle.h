@@ -49,7 +49,7 @@ class Oracle {
   void on_demoted(Duration timeout);
   // A heartbeat asks the backup to bear a silence this long.
   void on_timeout(size_t from, Duration timeout);
-  void on_arbiter_write(const Host& host, const replica::Record& written, bool of_latest_record);
+  void on_arbiter_write(const Host& host, bool of_latest_record);
   // The new primary's last stamp has waited in the queues for that long.
   void on_takeover_behind(Duration queues) { queued_stamps_ += queues; }
   void on_protected() {
