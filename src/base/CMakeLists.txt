@@ -5,4 +5,5 @@ target_link_libraries(base INTERFACE Threads::Threads)
 add_library(digest INTERFACE)
 target_link_libraries(digest INTERFACE base PkgConfig::SODIUM)
 
-abreast_test(ring_test SOURCES ring_test.cc sharded_map_test.cc USES base rapidcheck)
+abreast_test(ring_test SOURCES fine_histogram_test.cc ring_test.cc sharded_map_test.cc
+  USES base rapidcheck)

@@ -24,10 +24,6 @@ class Histogram {
     counts_[std::min<size_t>(std::bit_width(firsts), kBounds)] += times;
     sum_ += duration * times;
   }
-  void add(const Histogram& other) {
-    for (size_t bucket = 0; bucket <= kBounds; ++bucket) counts_[bucket] += other.counts_[bucket];
-    sum_ += other.sum_;
-  }
 
   const Counts& counts() const { return counts_; }
   Duration sum() const { return sum_; }

@@ -69,8 +69,7 @@ void Twins::send_packet(Side side, const wire::OutPacket& header, Bytes packet) 
   if (!parsed) return;
   speaking_ = header.incarnation;
   auto report = rewriters_[side].outbound(header, parsed->segment);
-  if (report)
-    comparator_.take(side, *report, parsed->segment.payload, side == kPrimary ? now_ : Time{});
+  if (report) comparator_.take(side, *report, parsed->segment.payload);
 }
 
 void Twins::close(Side side, const Flow& flow) {

@@ -1,6 +1,7 @@
 """What operators see over HTTP: health checks, metrics, and the page in a real browser."""
 
 import contextlib
+import json
 import re
 import subprocess
 import threading
@@ -66,6 +67,21 @@ class Monitoring(SystemTest):
         self.assertTrue(0.1 < alone["abreast_takeover_gap_seconds"] < 2)
         self.assertAlmostEqual(alone["abreast_last_failover_timestamp_seconds"], time.time(), -2)
         self.check_documents(set(alone))
+
+    def test_the_wait_for_slow_disks_shows_under_their_name_and_in_the_alerts_metric(self):
+        lab = self.start_lab(storage="checkpoint", disk_sync=40)
+        with Load(lab, connections=10, rate=200, duration=5):
+            pass
+        waits = lab.status()["waits_ms"]
+        self.assertEqual(list(waits), ["server", "twin", "checkpoint", "disks", "total"])
+        self.assertGreaterEqual(waits["disks"]["p50"], 30, waits)
+        self.assertGreaterEqual(waits["total"]["p99"], waits["disks"]["p99"], waits)
+        metrics = self.metrics(lab, "a")
+        self.assertGreater(metrics["abreast_output_hold_seconds_sum"], 0.04 * metrics["abreast_output_hold_seconds_count"])
+        text = self.get(lab, "a", "/metrics")[1]
+        self.assertRegex(text, r'(?m)^abreast_answer_wait_seconds_sum{.*stage="disks"} [1-9]')
+        trend = json.loads(self.get(lab, "a", "/page.json")[1])["trend"]
+        self.assertGreaterEqual(max(point["disks_wait_p50_ms"] or 0 for point in trend), 16)
 
     def test_every_machine_of_a_fleet_names_the_services_that_it_has_files_for(self):
         lab = self.start_lab(pairs=1, spares=1, cards=4096, set=SMALL_PAIRS)
@@ -161,6 +177,7 @@ class Monitoring(SystemTest):
 
         with Load(lab, connections=CONNECTIONS, rate=1000, hw_share=0.01):
             browser.wait_for("#charts", r"Responses [1-9].* Hold time [\d.]+ ms.* lag [\d.]+ ms")
+            browser.wait_for("#charts", r"wait for [\d.]+ ms ?server.* ms ?disks.* ms ?total")
             browser.wait_for("#charts", r"Miscompares [1-9].* Checkpoint pauses [\d.]+ ms")
             lab.kill("primary")
             browser.wait_for("#headline", "^Serving, unprotected$")

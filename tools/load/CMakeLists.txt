@@ -9,8 +9,7 @@ add_executable(cas-chains cas_chains.cc)
 target_link_libraries(cas-chains PRIVATE load_core)
 
 abreast_test(load_test
-  SOURCES clock_check_test.cc codec_test.cc histogram_test.cc ledger_test.cc report_test.cc
-    workload_test.cc
+  SOURCES clock_check_test.cc codec_test.cc ledger_test.cc report_test.cc workload_test.cc
   USES load_core authorizer_core)
 if(ABREAST_TESTS)
   add_test(NAME load_clients_test

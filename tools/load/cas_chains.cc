@@ -12,7 +12,7 @@
 
 #include "base/descriptor.h"
 #include "base/error.h"
-#include "load/histogram.h"
+#include "base/fine_histogram.h"
 #include "load/options.h"
 
 namespace abreast::load {
@@ -212,7 +212,7 @@ class Chains {
   std::vector<Counter> counters_;
   std::vector<Connection> connections_;
   std::minstd_rand random_;
-  Histogram latencies_;
+  FineHistogram latencies_;
   size_t outstanding_ = 0;
   uint64_t stored_ = 0;
   uint64_t lost_races_ = 0;

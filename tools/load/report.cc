@@ -15,7 +15,7 @@ double rounded_ms(Duration duration) { return std::round(to_milliseconds(duratio
 
 }  // namespace
 
-Report::Percentiles::Percentiles(const Histogram& latencies)
+Report::Percentiles::Percentiles(const FineHistogram& latencies)
     : p50(latencies.percentile(0.5)),
       p99(latencies.percentile(0.99)),
       p999(latencies.percentile(0.999)),

@@ -35,7 +35,7 @@ class Report {
   static constexpr uint64_t kMaxDescribedPerFailure = 5;
 
   struct Percentiles {
-    explicit Percentiles(const Histogram& latencies);
+    explicit Percentiles(const FineHistogram& latencies);
     nlohmann::ordered_json json() const;
 
     Duration p50, p99, p999, max;
@@ -54,11 +54,11 @@ class Report {
   std::array<uint64_t, kFailureKinds> failures_{};
   std::vector<std::string> descriptions_;
 
-  Histogram latencies_;
-  Histogram send_lags_;
+  FineHistogram latencies_;
+  FineHistogram send_lags_;
   Time load_from_;
-  Histogram from_first_;                       // with the warm-up's
-  std::map<int64_t, Histogram> open_seconds_;  // by number. At most those of one `patience`
+  FineHistogram from_first_;                       // with the warm-up's
+  std::map<int64_t, FineHistogram> open_seconds_;  // by number. At most those of one `patience`
   std::vector<std::pair<int64_t, Percentiles>> seconds_;
   Duration longest_stall_{};
   Time longest_stall_began_;

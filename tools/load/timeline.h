@@ -4,8 +4,8 @@
 #include <map>
 #include <ostream>
 
+#include "base/fine_histogram.h"
 #include "load/exchange.h"
-#include "load/histogram.h"
 
 namespace abreast::load {
 
@@ -34,7 +34,7 @@ class Timeline {
   static constexpr int64_t kRowMs = 100;
 
   struct Row {
-    Histogram latencies;
+    FineHistogram latencies;
     Duration longest_connect{};
     uint64_t answers = 0;  // Those that came in this row, whenever they were due.
   };

@@ -74,7 +74,7 @@ constexpr Plain kPlain[] = {
 };
 
 constexpr std::pair<const char*, const char*> kHistograms[] = {
-    {"output_hold", "From the primary's server making a response until it left."},
+    {"output_hold", "From the primary's server making a response until it could leave."},
     {"backup_lag", "How much later than the primary the backup finished a batch of input."},
     {"checkpoint_pause", "From a checkpoint's cut until the primary's server ran again."},
     {"checkpoint_wait", "From a checkpoint's cut until the backup confirmed it."},
@@ -121,20 +121,31 @@ void add_plain(Families& families, const Json& measures) {
   }
 }
 
+ClientMetric& add_histogram(Families& families, const std::string& name, const char* help,
+                            const Json& fields) {
+  ClientMetric& metric = families.add(name + "_seconds", help, MetricType::Histogram);
+  auto& histogram = metric.histogram;
+  histogram.sample_sum = fields.at("sum_ms").get<double>() / 1000;
+  for (uint64_t count : fields.at("counts")) {
+    size_t bucket = histogram.bucket.size();
+    histogram.sample_count += count;
+    histogram.bucket.push_back(
+        {histogram.sample_count,
+         bucket < Histogram::kBounds
+             ? std::chrono::duration<double>(Histogram::bound(bucket)).count()
+             : std::numeric_limits<double>::infinity()});
+  }
+  return metric;
+}
+
 void add_histograms(Families& families, const Json& histograms) {
-  for (const auto& [name, help] : kHistograms) {
-    auto& histogram =
-        families.add(std::string(name) + "_seconds", help, MetricType::Histogram).histogram;
-    histogram.sample_sum = histograms.at(name).at("sum_ms").get<double>() / 1000;
-    for (uint64_t count : histograms.at(name).at("counts")) {
-      size_t bucket = histogram.bucket.size();
-      histogram.sample_count += count;
-      histogram.bucket.push_back(
-          {histogram.sample_count,
-           bucket < Histogram::kBounds
-               ? std::chrono::duration<double>(Histogram::bound(bucket)).count()
-               : std::numeric_limits<double>::infinity()});
-    }
+  for (const auto& [name, help] : kHistograms)
+    add_histogram(families, name, help, histograms.at(name));
+  // A fleet's agent may be newer than its replica.
+  for (const Json waits = histograms.value("answer_wait", Json::object());
+       const auto& [stage, fields] : waits.items()) {
+    add_histogram(families, "answer_wait", "What responses waited for.", fields)
+        .label.push_back({"stage", stage});
   }
 }
 

@@ -41,6 +41,20 @@ Json histogram_fields(const Histogram& histogram) {
   return {{"counts", histogram.counts()}, {"sum_ms", to_milliseconds(histogram.sum())}};
 }
 
+// By stage, what `fields` makes of each.
+template <typename Each, typename Fields>
+Json by_stage(const std::array<Each, replica::Waits::kStages>& stages, Fields fields) {
+  Json all;
+  for (size_t stage = 0; stage < stages.size(); ++stage)
+    all[replica::Waits::kNames[stage]] = fields(stages[stage]);
+  return all;
+}
+
+Json percentile_fields(const replica::Waits::Lately& lately) {
+  auto to_the_microsecond = [](Duration wait) { return static_cast<double>(wait / 1us) / 1000; };
+  return {{"p50", to_the_microsecond(lately.p50)}, {"p99", to_the_microsecond(lately.p99)}};
+}
+
 template <typename Visit>
 void for_each_gauge(const MachineStatus& machine, Visit visit) {
   for (guest::Limit limit : guest::kEveryLimit) {
@@ -156,6 +170,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"replayed_segments_total", status.replayed_segments},
               {"offsets_tracked", status.offsets},
               {"held_bytes", status.held_bytes},
+              {"waits_ms", by_stage(status.waits.lately, percentile_fields)},
               {"malformed_packets_total", status.malformed_packets},
               {"frames_not_received_total", machine.frames_not_received},
               {"frames_not_sent_total", machine.frames_not_sent},
@@ -181,10 +196,11 @@ std::string status_json(const replica::Status& status, const MachineStatus& mach
 
 std::string measures_json(const replica::Status& status, const MachineStatus& machine) {
   Json fields = status_fields(status, machine);
-  fields["histograms"] = {{"output_hold", histogram_fields(status.output_held)},
+  fields["histograms"] = {{"output_hold", histogram_fields(status.waits.held)},
                           {"backup_lag", histogram_fields(status.backup_lag)},
                           {"checkpoint_pause", histogram_fields(status.checkpoints_paused)},
-                          {"checkpoint_wait", histogram_fields(status.checkpoints_waited)}};
+                          {"checkpoint_wait", histogram_fields(status.checkpoints_waited)},
+                          {"answer_wait", by_stage(status.waits.ever, histogram_fields)}};
   return fields.dump();
 }
 

@@ -113,6 +113,19 @@ std::string main_limits(const Json& status) {
   return line + "\n";
 }
 
+// Empty until an answer has waited.
+std::string waits_line(const Json& status) {
+  const Json waits = status.value("waits_ms", Json());
+  if (waits.is_null() || waits.at("total").at("p99") == 0) return "";
+  auto both = [&](const char* stage) {
+    return fmt::format("{:.1f}/{:.1f}", waits.at(stage).at("p50").get<double>(),
+                       waits.at(stage).at("p99").get<double>());
+  };
+  return fmt::format("Answers wait {} ms (p50/p99): server {}, twin {}, checkpoint {}, disks {}\n",
+                     both("total"), both("server"), both("twin"), both("checkpoint"),
+                     both("disks"));
+}
+
 // Empty without storage.
 std::string disk_lines(const Json& status) {
   const Json storage = status.value("storage", Json());
@@ -164,6 +177,7 @@ std::string status_text(const Json& status) {
     remarks += fmt::format("{} connections, {} bytes held, {} miscompares, {} checkpoints\n",
                            text(status, "connections_tracked"), text(status, "held_bytes"),
                            text(status, "miscompares_total"), text(status, "checkpoints_total"));
+    remarks += waits_line(status);
   }
   if (holds_state(status)) remarks += main_limits(status);
   remarks += disk_lines(status);

@@ -55,6 +55,15 @@ TEST(StatusText, AFullNetworkIsInTheFirstLine) {
   EXPECT_THAT(status_text(status), HasSubstr("Service cards: protected, CONGESTED\n"));
 }
 
+TEST(StatusText, APrimarySaysWhatAnswersWaitFor) {
+  replica::Status status{.role = "primary"};
+  EXPECT_THAT(status_text(status_of(status, {.name = "a"}, true)), Not(HasSubstr("Answers wait")));
+  status.waits.lately = {{{100us, 1ms}, {}, {2ms, 3ms}, {40ms, 80ms}, {42ms, 83ms}}};
+  EXPECT_THAT(status_text(status_of(status, {.name = "a"}, true)),
+              HasSubstr("Answers wait 42.0/83.0 ms (p50/p99): server 0.1/1.0, twin 0.0/0.0, "
+                        "checkpoint 2.0/3.0, disks 40.0/80.0\n"));
+}
+
 TEST(StatusText, AFillIsABar) {
   auto status = status_of(
       {.role = "primary", .serving = true},

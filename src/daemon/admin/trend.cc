@@ -5,6 +5,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "protocol/link/waits.h"
+
 namespace abreast::admin {
 namespace {
 
@@ -20,9 +22,10 @@ uint64_t total(const Histogram::Counts& counts) {
 // Counts start again from 0 when a machine becomes the primary.
 uint64_t growth(uint64_t before, uint64_t now) { return now >= before ? now - before : now; }
 
-Histogram::Counts growth(const Json& before, const Json& now, const std::string& name) {
-  Histogram::Counts counts = now.at("histograms").at(name).at("counts");
-  Histogram::Counts old = before.at("histograms").at(name).at("counts");
+Histogram::Counts growth(const Json& before, const Json& now, const std::string& path) {
+  const Json::json_pointer pointer("/histograms/" + path + "/counts");
+  const Histogram::Counts old = before.value(pointer, Histogram::Counts{});
+  Histogram::Counts counts = now.value(pointer, Histogram::Counts{});
   if (!std::ranges::equal(counts, old, std::greater_equal())) return counts;
   for (size_t bucket = 0; bucket < counts.size(); ++bucket) counts[bucket] -= old[bucket];
   return counts;
@@ -62,11 +65,15 @@ bool Trend::add(const Json& measures, Time now, Duration wall) {
       {"responses_per_s", std::round(total(growth(before, measures, "output_hold")) / seconds)},
       {"miscompares_per_s", rounded(miscompares / seconds)},
       {"held_bytes", std::exchange(most_held_bytes_, 0)}};
-  for (std::string name : {"output_hold", "backup_lag", "checkpoint_pause"}) {
-    Histogram::Counts counts = growth(before, measures, name);
+  auto add_quantiles = [&](const std::string& name, const std::string& path) {
+    Histogram::Counts counts = growth(before, measures, path);
     point[name + "_p50_ms"] = rounded(quantile_ms(counts, 0.5));
     point[name + "_p99_ms"] = rounded(quantile_ms(counts, 0.99));
-  }
+  };
+  for (const char* name : {"output_hold", "backup_lag", "checkpoint_pause"})
+    add_quantiles(name, name);
+  for (const std::string stage : replica::Waits::kNames)
+    add_quantiles(stage + "_wait", "answer_wait/" + stage);
   points_.push_back(point.dump());
   if (points_.size() > kMaxPoints) points_.pop_front();
   return true;

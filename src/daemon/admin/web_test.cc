@@ -26,7 +26,7 @@ class WebTest : public ::testing::Test {
       if (stuck) throw Error("Too busy.");
       if (command == "history") return R"({"events":[]})";
       replica::Status status{.role = "primary", .serving = true};
-      for (Duration held : {1000us, 1001us, 5'000'000us}) status.output_held.add(held);
+      for (Duration held : {1000us, 1001us, 5'000'000us}) status.waits.held.add(held);
       return measures_json(status, {.name = name});
     });
   }
@@ -111,12 +111,12 @@ TEST(TrendTest, APointTellsOnlyOfItsOwnSecond) {
   replica::Status status{.role = "primary"};
   Time now{};
   auto add_second = [&](Duration held, int responses) {
-    while (responses-- > 0) status.output_held.add(held);
+    while (responses-- > 0) status.waits.held.add(held);
     trend.add(nlohmann::json::parse(measures_json(status, {})), now += 1s, {});
   };
   add_second(100ms, 1000);
   add_second(1500us, 10);
-  status.output_held = {};  // it has become the primary anew
+  status.waits.held = {};  // it has become the primary anew
   add_second(3ms, 20);
   auto points = nlohmann::json::parse(trend.json());
   ASSERT_EQ(points.size(), 2U);

@@ -5,6 +5,7 @@
 #include "protocol/environment/storage_status.h"
 #include "protocol/health/hearing.h"
 #include "protocol/link/takeover.h"
+#include "protocol/link/waits.h"
 #include "protocol/membership/obstacle.h"
 #include "protocol/membership/record.h"
 
@@ -34,7 +35,7 @@ struct Status {
   uint64_t forced_checkpoints = 0;
   Histogram checkpoints_paused;
   Histogram checkpoints_waited;
-  Histogram output_held;
+  Waits waits;
   Histogram backup_lag;
   std::optional<Takeover> takeover;
   uint64_t miscompares = 0;

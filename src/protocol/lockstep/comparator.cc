@@ -52,7 +52,7 @@ void Comparator::queue_output(Slot& slot) {
   if (ready_.is_backed_up() && connection.gains_nothing_by_waiting()) ready_.hasten(slot);
 }
 
-void Comparator::take(Side side, const Report& report, Bytes payload, Time made_at) {
+void Comparator::take(Side side, const Report& report, Bytes payload) {
   uint64_t batch = consumed_[side] + 1 + report.batches_ahead;
   if (report.is_datagram()) [[unlikely]] {
     datagrams_.take(side, batch, report.tuple, payload);
@@ -93,10 +93,6 @@ void Comparator::take(Side side, const Report& report, Bytes payload, Time made_
     new_segments_ += side == kPrimary && is_new ? 1 : 0;
     fresh_segments_ += side == kPrimary && reach > before ? 1 : 0;
     if (connection.has_unsent(side)) with_unsent_[side].push_back(slot);
-    if (made_at != Time{} && slot->timed_end == 0 && !payload.empty() && reach > before) {
-      slot->timed_end = reach - (report.has(wire::kFin) ? 1 : 0);
-      slot->timed_from = made_at;
-    }
     if (mode_ != Mode::kCompare || reach <= std::max(before, connection.reach(other(side)))) return;
     if (consumed_[other(side)] >= batch) {
       connection.expect(other(side), reach);
@@ -157,7 +153,6 @@ void Comparator::promote_backup() {
   measures_ = {};
   for (Slot& slot : slots_) {
     slot.places = {};
-    slot.timed_end = 0;
     if (slot.incarnation == 0) continue;
     update(slot, [](Connection& connection) { connection.promote_backup(); });
     if (slot.incarnation != 0) count_as_inherited(&slot);
@@ -175,12 +170,12 @@ void Comparator::release(Time now) {
   // Room may come one frame at a time, so the strangers' turn is kept until there is some.
   auto has_room = [&] {
     for (; strangers_frames_ > 0 && outlet_.has_room(); --strangers_frames_)
-      release_to_a_stranger(now);
+      release_to_a_stranger();
     return outlet_.has_room();
   };
   ready_.serve(now, has_room, [&](Slot& slot) {
     size_t frames = 0;
-    update(slot, [&](Connection&) { frames = release_one(slot, now); });
+    update(slot, [&](Connection&) { frames = release_one(slot); });
     release_drawn_repeats();
     stray_resets_.release_repeats(outlet_);
     release_datagrams(frames);
@@ -190,7 +185,7 @@ void Comparator::release(Time now) {
   stray_resets_.release_repeats(outlet_);
   while (ready_.empty() && has_output_for_strangers() && outlet_.has_room()) {
     strangers_frames_ = 0;
-    release_to_a_stranger(now);
+    release_to_a_stranger();
     release_datagrams(1);
   }
   release_datagrams(SIZE_MAX);
@@ -203,14 +198,14 @@ void Comparator::release_datagrams(size_t most) {
 
 // A flood of SYNs draws many times as many repeats as first SYN-ACKs, so those go last. A real
 // client that has missed its SYN-ACK repeats its SYN, and what that draws doesn't wait here.
-void Comparator::release_to_a_stranger(Time now) {
+void Comparator::release_to_a_stranger() {
   is_resets_turn_ = !is_resets_turn_ || (syn_acks_.empty() && repeated_syn_acks_.empty());
   if (is_resets_turn_ && stray_resets_.has_output()) {
     stray_resets_.release_one(outlet_);
   } else if (!syn_acks_.empty()) {
     Slot& slot = *syn_acks_.take();
     slot.places.in_syn_acks = false;
-    update(slot, [&](Connection&) { release_one(slot, now); });
+    update(slot, [&](Connection&) { release_one(slot); });
   } else if (!repeated_syn_acks_.empty()) {
     resend(repeated_syn_acks_.take(), {});
   }
@@ -231,16 +226,12 @@ void Comparator::resend(const Report& report, Bytes payload) {
 }
 
 // Says about how many frames that took.
-size_t Comparator::release_one(Slot& slot, Time now) {
+size_t Comparator::release_one(Slot& slot) {
   Connection& connection = slot.connection;
   const size_t held = connection.held_bytes();
   Position ack = connection.released_ack();
   if (ready_.is_backed_up()) connection.drop_needless_duplicates();
   connection.release(outlet_);
-  if (slot.timed_end != 0 && connection.released_end() >= slot.timed_end) {
-    slot.timed_end = 0;
-    measures_.held.add(now - slot.timed_from);
-  }
   if (slot.unheard && connection.released_ack() > ack) [[unlikely]] {
     slot.unheard = false;
     ++measures_.inherited_heard;

@@ -9,8 +9,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/histogram.h"
 #include "base/sharded_map.h"
+#include "base/time.h"
 #include "protocol/lockstep/connection.h"
 #include "protocol/lockstep/datagrams.h"
 #include "protocol/lockstep/fair_queue.h"
@@ -30,8 +30,7 @@ class Comparator {
   // Starts alone. `outlet` must outlive it.
   Comparator(Outlet& outlet, size_t max_connections);
 
-  // A primary's payload that comes with the time when it was made is timed until its release.
-  void take(Side side, const Report& report, Bytes payload, Time made_at = {});
+  void take(Side side, const Report& report, Bytes payload);
   void consumed(Side side, uint64_t batch);
   // Brings these into the cache, while the guests work on their answers.
   void prefetch(std::span<const Incarnation> connections) const;
@@ -94,7 +93,6 @@ class Comparator {
   bool is_reply(Incarnation incarnation, const wire::Segment& segment) const;
 
   struct Measures {
-    Histogram held;
     uint64_t inherited = 0;        // connections that were under way before this comparator was
     uint64_t inherited_heard = 0;  // those of them on which the client has sent more since
   };
@@ -140,9 +138,7 @@ class Comparator {
     uint32_t place_in_unsettled = kNowhere;
     ReleasePlaces places{};
     Copy copy = Copy::kNone;
-    bool unheard = false;    // inherited, and its client has sent nothing new
-    Position timed_end = 0;  // of the output that is being timed, or 0
-    Time timed_from{};
+    bool unheard = false;  // inherited, and its client has sent nothing new
   };
   // One side has got to `position`; the other must have too, once it has consumed `batch`.
   struct Expectation {
@@ -183,9 +179,9 @@ class Comparator {
   bool has_output_for_strangers() const {
     return !syn_acks_.empty() || !repeated_syn_acks_.empty() || stray_resets_.has_output();
   }
-  void release_to_a_stranger(Time now);
+  void release_to_a_stranger();
   void resend(const Report& report, Bytes payload);
-  size_t release_one(Slot& slot, Time now);
+  size_t release_one(Slot& slot);
   void set_unsettled(Slot& slot, bool unsettled);
 
   Outlet& outlet_;

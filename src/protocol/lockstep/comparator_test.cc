@@ -254,16 +254,6 @@ TEST_F(ComparatorTest, MismatchHoldsOnlyItsOwnConnection) {
   EXPECT_FALSE(needs_checkpoint());
 }
 
-TEST_F(ComparatorTest, AResponseIsTimedUntilAllOfItHasLeft) {
-  twins.send(kPrimary, flow, {.text = "code 123"});
-  twins.send(kBackup, flow, {.text = "code 456"});
-  twins.release();
-  twins.wait(100ms);
-  twins.checkpoint();
-  twins.release();
-  EXPECT_EQ(twins.comparator().measures().held.sum(), 100ms);
-}
-
 TEST_F(ComparatorTest, LagIsNotDivergence) {
   twins.send(kPrimary, flow, {.text = "APPROVE"});
   twins.end_batch(kPrimary);

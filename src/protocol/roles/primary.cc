@@ -252,7 +252,7 @@ void Primary::resume_releasing() {
   if (!replica_.outflow.discards()) return;
   replica_.outflow.direct_alone_to(replica_.egress);
   is_releasing_ = true;
-  hold_timer_.on_released_through(UINT64_MAX, replica_.clocks.now);
+  hold_timer_.on_released_through(UINT64_MAX);
   suspicion_ = {};
   backups_held_bytes_ = 0;
   owed_batch_ = wire::Batch::kResend;
@@ -327,6 +327,7 @@ void Primary::issue_batch(uint8_t flags, Batcher::Brings brings) {
   file_answer_.has_backup = is_backups_cut || has_cut();
   has_new_answer_ = false;
   auto [header, bytes, waited] = batcher_.issue(flags, file_answer_, brings);
+  answer_waits_.on_input(header.number, replica_.clocks.now - waited);
   if (batcher_.mirroring()) stream_->send_input(bytes, waited);
   if (stream_) stream_->prefetch(guest_.asked());
   comparator_.prefetch(guest_.asked());
@@ -400,11 +401,11 @@ void Primary::on_guest_output(const Output& output) {
     runaway_guard_.on_answer();
   }
   replica_.outflow.gate().cover(guest_.consumed() + 1 + output.report.batches_ahead);
-  Time timed_from = replica_.outflow.discards() ? Time{} : replica_.clocks.now;
+  if (!output.payload.empty()) answer_waits_.on_answer(replica_.clocks.now);
   const uint64_t fresh = comparator_.fresh_segments();
   // If the backup went, nobody would know which of its datagrams had left. So none is kept.
   if (!output.report.is_datagram() || !replica_.outflow.discards())
-    comparator_.take(lockstep::kPrimary, output.report, output.payload, timed_from);
+    comparator_.take(lockstep::kPrimary, output.report, output.payload);
   if (input_log_.is_on()) {
     if (!output.payload.empty()) miscompare_rate_.on_answer();
     input_log_.on_output(guest_.consumed() + 1, output.report, output.payload,
@@ -426,6 +427,7 @@ void Primary::on_guest_output(const Output& output) {
 void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   has_listened_ |= consumed.not_listening == 0;
   guest_consumed_at_ = replica_.clocks.awake;
+  answer_waits_.on_consumed(consumed.batch, replica_.clocks.now);
   if (consumed.batch == first_batch_) replica_.switchover.finish(replica_.clocks.now);
   repeat_resets();
   watch_for_death(consumed);
@@ -523,7 +525,8 @@ bool Primary::on_message(const Message& message) {
     const std::optional<uint64_t> batch = checkpointer_->on_confirm(message.checkpoint);
     if (!batch) return false;
     suspicion_.on_confirmed(*batch);
-    hold_timer_.on_released_through(*batch, replica_.clocks.now);
+    hold_timer_.on_released_through(*batch);
+    answer_waits_.on_checkpoint(*batch, replica_.clocks.now);
     note_released();
     return true;
   }
@@ -560,7 +563,8 @@ bool Primary::on_progress(const Progress& progress) {
   backup_lag_.add(lag);
   // What has miscompared is no older than the oldest output that had yet to be compared.
   const Duration waited = std::max(lag, hold_timer_.longest_wait(replica_.clocks.awake));
-  hold_timer_.on_released_through(progress.compared_batch, replica_.clocks.now);
+  hold_timer_.on_released_through(progress.compared_batch);
+  answer_waits_.on_compared(progress.compared_batch, progress.new_miscompares, replica_.clocks.now);
   runaway_guard_.on_compared(progress.compared_batch, progress.needs_checkpoint != 0);
   runaway_guard_.backup_consumed(progress.consumed);
   backups_held_bytes_ = progress.held_bytes;

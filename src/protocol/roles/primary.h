@@ -3,6 +3,7 @@
 // finds itself a backup, and drops one that fails.
 #pragma once
 
+#include "protocol/datapath/answer_waits.h"
 #include "protocol/datapath/checkpointer.h"
 #include "protocol/datapath/hold_timer.h"
 #include "protocol/datapath/replication_stream.h"
@@ -221,6 +222,7 @@ class Primary : public Role {
   Checkpointer::Counts counts_;
   Histogram backup_lag_;
   HoldTimer hold_timer_;
+  AnswerWaits answer_waits_;
   std::optional<TakeoverWatch> takeover_;
   uint64_t answers_ = 0;  // see Readings
   wire::Tuple answered_;

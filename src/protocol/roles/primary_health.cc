@@ -354,8 +354,7 @@ void Primary::describe(Status& status) const {
   status.checkpoints_waited = counts_.waited;
   status.miscompares = miscompares_;
   const lockstep::Comparator::Measures& measures = comparator_.measures();
-  status.output_held = measures.held;
-  status.output_held.add(hold_timer_.held());
+  status.waits = answer_waits_.waits(replica_.clocks.now);
   if (peer_) status.longest_silence = peer_->longest_silence();
   status.backup_lag = backup_lag_;
   if (takeover_) status.takeover = takeover_->result(measures.inherited, measures.inherited_heard);

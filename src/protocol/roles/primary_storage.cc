@@ -25,6 +25,9 @@ void Primary::update_clearance() {
   if (disks_.cleared_batch() > cleared_batch_ || gate.covered() <= cleared_batch_ || logs_keep_up)
     cleared_at_ = replica_.clocks.awake;
   cleared_batch_ = disks_.cleared_batch();
+  answer_waits_.on_gate({std::max(cleared_batch_, disks_.clearance().with_backups_log),
+                         !output_leaves_by_log(), replica_.outflow.discards()},
+                        replica_.clocks.now);
   if (replica_.outflow.discards() && switchover_phase_ != SwitchoverPhase::kDemoted)
     send_clearance();
 }
@@ -208,6 +211,7 @@ bool Primary::save_alone() {
 // The capture is over, or its sender has been ended.
 void Primary::end_save() {
   if (std::exchange(save_step_, SaveStep::kIdle) != SaveStep::kCapturing) return;
+  answer_waits_.on_checkpoint(last_cut_.batch, replica_.clocks.now);
   counts_.paused.add(replica_.clocks.now - last_cut_at_);
   last_cut_at_ = replica_.clocks.now;  // a resync needs the time in between
   batcher_.guest_resumed();

@@ -23,8 +23,13 @@ const CHARTS = [
   { title: "Backup's lag", format: milliseconds, fields: quantiles("backup_lag") },
   { title: "Miscompares", format: rate, fields: { miscompares_per_s: "a second" } },
   { title: "Checkpoint pauses", format: milliseconds, fields: quantiles("checkpoint_pause") },
-  { title: "Held bytes", format: bytes, emptyTop: 1000, fields: { held_bytes: "waiting for the backup" } },
+  { title: "Held bytes", format: bytes, emptyTop: 1000, fields: { held_bytes: "waiting to leave" } },
+  {
+    title: "What the slowest 1% of responses wait for", format: milliseconds, className: "wide",
+    fields: Object.fromEntries(["server", "twin", "checkpoint", "disks", "total"].map((stage) => [`${stage}_wait_p99_ms`, stage])),
+  },
 ];
+const LINE_COLOURS = ["blue", "violet", "good", "warn", "faint"];
 const HEIGHT = 138;
 const LEAST_SPAN_S = 30;
 const GAP_AFTER_MS = 2500;
@@ -55,18 +60,20 @@ function showReading({ fields, format }, reading, { cursor, data }) {
   const index = cursor.idx ?? (recent ? data[0].length - 1 : -1);
   reading.replaceChildren(...Object.values(fields).flatMap((label, series) => {
     const value = data[series + 1][index];
-    return [element("b", {}, value == null ? "–" : format(value)), label];
+    const figure = element("b", {}, value == null ? "–" : format(value));
+    figure.style.color = `var(--${LINE_COLOURS[series]})`;
+    return [figure, label];
   }));
 }
 
 function makeChart(chart) {
   const reading = element("p");
   const holder = element("div");
-  const card = element("div", { className: "card chart" }, element("h3", {}, chart.title), reading, holder);
+  const card = element("div", { className: `card chart ${chart.className ?? ""}` }, element("h3", {}, chart.title), reading, holder);
   document.getElementById("charts").append(card);
   const axis = { stroke: colour("faint"), font: "11px Inter, system-ui, sans-serif", ticks: { show: false } };
   const lines = Object.keys(chart.fields).map((_, index) => {
-    const stroke = colour(index ? "violet" : "blue");
+    const stroke = colour(LINE_COLOURS[index]);
     const points = { size: 3, show: false, filter: alone };
     return { stroke, width: 1.75, points, fill: index ? null : () => `${stroke()}22` };
   });

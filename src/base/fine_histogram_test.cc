@@ -1,13 +1,13 @@
-#include "load/histogram.h"
+#include "base/fine_histogram.h"
 
 #include <gtest/gtest.h>
 
-namespace abreast::load {
+namespace abreast {
 namespace {
 
-TEST(Histogram, APercentileIsNeverTooLowAndWithinOnePercent) {
+TEST(FineHistogram, APercentileIsNeverTooLowAndWithinOnePercent) {
   for (Duration unit : {1ns, 37ns, 1000ns, 9'999'999ns}) {
-    Histogram histogram;
+    FineHistogram histogram;
     for (int i = 1; i <= 1000; ++i) histogram.add(i * unit);
     for (int rank : {1, 125, 500, 990, 999, 1000}) {
       Duration found = histogram.percentile(rank / 1000.0);
@@ -19,4 +19,4 @@ TEST(Histogram, APercentileIsNeverTooLowAndWithinOnePercent) {
 }
 
 }  // namespace
-}  // namespace abreast::load
+}  // namespace abreast

@@ -7,18 +7,22 @@
 
 #include "base/time.h"
 
-namespace abreast::load {
+namespace abreast {
 
-// Counts durations in constant memory. A percentile is never too low, and less than 1% too high.
-class Histogram {
+// Counts durations in constant memory. A percentile is never too low, and too high by less than one
+// part in 2 to the power of `precision_bits`.
+class FineHistogram {
  public:
-  void add(Duration duration) {
+  FineHistogram() = default;
+  explicit FineHistogram(int precision_bits) : precision_bits_(precision_bits) {}
+
+  void add(Duration duration, uint32_t times = 1) {
     auto nanoseconds = static_cast<uint64_t>(std::max(duration, 0ns).count());
-    int shift = std::max(0, static_cast<int>(std::bit_width(nanoseconds)) - kPrecisionBits - 1);
-    size_t bucket = (size_t{1} << kPrecisionBits) * shift + (nanoseconds >> shift);
+    int shift = std::max(0, static_cast<int>(std::bit_width(nanoseconds)) - precision_bits_ - 1);
+    size_t bucket = (size_t{1} << precision_bits_) * shift + (nanoseconds >> shift);
     if (bucket >= buckets_.size()) buckets_.resize(bucket + 1);
-    ++buckets_[bucket];
-    ++count_;
+    buckets_[bucket] += times;
+    count_ += times;
     max_ = std::max(max_, duration);
   }
 
@@ -45,16 +49,15 @@ class Histogram {
   }
 
  private:
-  static constexpr int kPrecisionBits = 7;
-
-  static Duration top_of(size_t bucket) {
-    size_t shift = std::max<size_t>(bucket >> kPrecisionBits, 1) - 1;
-    return Duration(((bucket - (shift << kPrecisionBits) + 1) << shift) - 1);
+  Duration top_of(size_t bucket) const {
+    size_t shift = std::max<size_t>(bucket >> precision_bits_, 1) - 1;
+    return Duration(((bucket - (shift << precision_bits_) + 1) << shift) - 1);
   }
 
+  int precision_bits_ = 7;
   std::vector<uint64_t> buckets_;
   uint64_t count_ = 0;
   Duration max_{};
 };
 
-}  // namespace abreast::load
+}  // namespace abreast
