@@ -7,7 +7,7 @@ import subprocess
 import tempfile
 import threading
 
-from lab import ClientHarmed, LabError, ServiceAtFault
+from lab import ClientHarmed, LabError, ServiceAtFault, margins
 from lab.driver import flags
 from lab.layout import CLIENT_ADDRESSES, ROOT, SERVICE_ADDRESS, SERVICE_PORT, built
 
@@ -102,6 +102,9 @@ class Client:
                 raise LabError(f"{self.name} exited with {status}: {self._lines[-5:]}")
             self.result = json.loads(text)
             self.result["ok"] &= status == 0
+            if limit_ms := self._options.get("max_stall_ms"):
+                stall_ms = self.result["longest_stall_ms"]
+                margins.note(self._lab.layout.folder, f"the longest stall of {self.name}, in ms", stall_ms, limit_ms)
         return self.result
 
     def _follow(self):

@@ -7,7 +7,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from lab import LabError, ServiceAtFault, processes
+from lab import LabError, ServiceAtFault, margins, processes
 from lab.layout import ROOT, Layout
 from lab.namespaces import entered
 from lab.state import State
@@ -63,13 +63,14 @@ class Lab:
 
     def wait_for(self, what, condition, timeout_s=10):
         """Returns the first status that meets `condition`."""
-        deadline = time.monotonic() + timeout_s
+        began = time.monotonic()
         while not condition(status := self.status()):
-            if time.monotonic() > deadline:
+            if time.monotonic() > began + timeout_s:
                 raise ServiceAtFault(
                     f"Waited {timeout_s:.0f} s in vain for {what}. The status is {status}"
                 )
             time.sleep(0.05)
+        margins.note(self.layout.folder, f"the wait for {what}, in s", time.monotonic() - began, timeout_s)
         return status
 
     def wait_protected(self, timeout_s=10):

@@ -1,5 +1,6 @@
 import argparse
 import os
+import random
 import sys
 
 SYSTEM_TESTS = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
@@ -23,6 +24,16 @@ def parse():
     )
     only.add_argument("--real-time-units", action="store_true", help="only the unit tests that have deadlines")
     only.add_argument(system.STORED, action="store_true", help="give the default storage to system tests that have none")
+    only.add_argument("--search", action="store_true", help="only the tests that draw, with a fresh seed")
+    only.add_argument(
+        "--tightest", type=int, metavar="COUNT",
+        help="only so many system tests, which came nearest to their limits, each many times and with stolen time",
+    )
+    parser.add_argument("--times", type=int, default=30, help="for --tightest (default: %(default)s)")
+    parser.add_argument(
+        "--stolen", type=int, choices=range(1, 90), default=25, metavar="PERCENT",
+        help="of each core, for --tightest (default: %(default)s)",
+    )
     parser.add_argument("--without", nargs="+", choices=checks.PARTS, default=[], metavar="PART", help="leave these out")
     options = parser.parse_args()
     if options.names and (options.text or options.compute is not None or options.real_time_units):
@@ -46,6 +57,8 @@ def run_in_real_time(tally, jobs):
 def main(options):
     sys.stdout.reconfigure(line_buffering=True)
     os.environ["UBSAN_OPTIONS"] = "print_stacktrace=1"
+    if options.search:
+        os.environ["ABREAST_SEED"] = str(random.getrandbits(48))
     seed()
     tally = Tally()
     parts = [part for part in options.compute or checks.PARTS if part not in options.without]
@@ -59,11 +72,19 @@ def main(options):
             checks.build_instrumented(tally, build)
         if not tally.has_failed():
             run_in_real_time(tally, checks.real_time_jobs(tally, parts))
+    elif options.search:
+        compute(tally, [part for part in parts if part in checks.DRAWING])
+        if not tally.has_failed():
+            run_in_real_time(tally, system.jobs(tally, system.matching(tally, options.names or system.DRAWING)))
+    elif options.tightest is not None:
+        tests = system.tightest(tally, system.matching(tally, options.names), options.tightest)
+        if checks.build(tally, only_for_labs=True):
+            run_in_real_time(tally, system.jobs_with_stolen_time(tally, tests, options.times, options.stolen / 100))
     elif options.names or options.stored:
         if checks.build(tally, only_for_labs=True):
-            run_in_real_time(tally, system.jobs(tally, options.names or system.ALSO_STORED))
+            run_in_real_time(tally, system.jobs(tally, system.matching(tally, options.names or system.ALSO_STORED)))
     else:
-        system_jobs = system.jobs(tally, [])
+        system_jobs = system.jobs(tally, system.matching(tally, []))
         compute(tally, parts)
         if not tally.has_failed():
             run_in_real_time(tally, checks.real_time_jobs(tally, parts) + system_jobs)

@@ -16,6 +16,7 @@ TEST_PROGRAMS = (
 ).split()
 # The parts of `--compute`.
 PARTS = ("lint", *ctests.COMPUTING, "sanitizers")
+DRAWING = ("units", "seeds", "fuzzers")
 SANITIZED = (ADDRESS, THREAD)
 # These have no other thread but one that disposes of a dead guest, and take minutes under the thread sanitizer.
 # chance_test also maps more images than it leaves addresses for.

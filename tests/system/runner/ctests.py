@@ -11,7 +11,7 @@ from typing import Any
 from runner import known_bugs, verdicts
 from runner.builds import Build
 from runner.commands import SEED_TOOL, Outcome, as_root, is_source, output_of, run, seed
-from runner.durations import expected_s
+from runner.history import expected_s
 from runner.jobs import Job
 from runner.reasons import reason_in, stated
 from runner.tally import Tally

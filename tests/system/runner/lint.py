@@ -9,7 +9,7 @@ from lab.layout import BUILD, ROOT, built
 from runner import sources, verdicts
 from runner.builds import PLAIN
 from runner.commands import Outcome, run
-from runner.durations import expected_s
+from runner.history import expected_s
 from runner.jobs import Job
 from runner.tally import Tally
 

@@ -7,11 +7,12 @@ import sys
 import unittest
 from pathlib import Path
 
+from lab import margins
 from lab.driver import RUN
 from lab.waiting import log_tail
-from runner import known_bugs
-from runner.commands import CORES, as_root, run
-from runner.durations import expected_s
+from runner import known_bugs, thief
+from runner.commands import CORES, as_root, run, seed
+from runner.history import MARGINS, expected_s
 from runner.jobs import Job
 from runner.reasons import reason_in, stated
 from support import SystemTest, folder_of
@@ -26,6 +27,8 @@ ALSO_STORED = (
     "test_overload. test_pair_rule. test_redis. test_revival. test_security_secrets. test_switchover. "
     "test_warm_spare."
 ).split()
+# These draw their faults, or their moments, from the seed.
+DRAWING = ["test_faults_single.Schedules.test_random", "test_switchover.", "test_fleet.FiftyPairs"]
 
 
 class _ExplainedResult(unittest.TextTestResult):
@@ -52,6 +55,7 @@ class _ExplainedResult(unittest.TextTestResult):
 
 def run_here(test_id):
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Shows where it was stuck.
+    seed()
     runner = unittest.TextTestRunner(resultclass=_ExplainedResult)
     result = runner.run(unittest.defaultTestLoader.loadTestsFromName(test_id))
     return 0 if result.wasSuccessful() and not result.skipped else 1
@@ -75,7 +79,8 @@ def _stolen_s(cores):
     return ticks / os.sysconf("SC_CLK_TCK") / len(cores)
 
 
-def _run_apart(tally, test):
+def _run_apart(tally, test, name=None):
+    """Returns whether it passed. With a `name`, its measurements don't replace those of a usual run."""
     cores = os.sched_getaffinity(0)
     folder = Path(folder_of(test.id()))
     run(as_root(["rm", "-rf", str(folder)]))
@@ -94,12 +99,18 @@ def _run_apart(tally, test):
         report = f"{stated(f'{reason} {host}{shortage}')}\n{outcome.output}"
         Path(folder, "failure.txt").write_text(report)
         evidence = report + _evidence(folder)
+    margins.note(str(folder), "its whole time, in s", outcome.seconds, test.timeout_s)
+    # A test that passes beyond a limit has expected that.
+    MARGINS.new[name or test.id()] = max(
+        each for each in margins.noted_under(folder) if each.share <= 1 or not outcome.passed
+    )
     bugs = known_bugs.met_in(outcome.output)
-    tally.record(test.id(), outcome.passed, outcome.seconds, evidence, bugs, module=test.id().partition(".")[0])
+    module = test.id().partition(".")[0]
+    return tally.record(name or test.id(), outcome.passed, outcome.seconds, evidence, bugs, module)
 
 
-def jobs(tally, names):
-    """Those with one of `names` in theirs, or all."""
+def matching(tally, names):
+    """The tests with one of `names` in theirs, or all."""
     loader = unittest.TestLoader()
     tests = list(_flatten(loader.discover(os.path.dirname(RUNNER))))
     if loader.errors:
@@ -108,5 +119,38 @@ def jobs(tally, names):
     for name in names:
         if not any(name in test.id() for test in tests):
             tally.record(name, False, 0, "No system test has this in its name.")
-    chosen = [test for test in tests if not names or any(name in test.id() for name in names)]
-    return [Job(functools.partial(_run_apart, tally, test), test.cores, expected_s(test.id(), test.usual_s)) for test in chosen]
+    return [test for test in tests if not names or any(name in test.id() for name in names)]
+
+
+def _expected_s(test):
+    # Of tests that have never run here, the long ones are those that ask for more time.
+    return expected_s(test.id(), max(10, test.timeout_s - SystemTest.timeout_s))
+
+
+def jobs(tally, tests):
+    def work(test):
+        _run_apart(tally, test)
+
+    return [Job(functools.partial(work, test), test.cores, _expected_s(test)) for test in tests]
+
+
+def tightest(tally, tests, count):
+    """Those that came nearest to a limit when they last ran."""
+    measured = [test for test in tests if test.id() in MARGINS.earlier]
+    if not measured:
+        tally.record("margins", False, 0, "None of these tests has run on this machine yet. Run them first.")
+    return sorted(measured, key=lambda test: MARGINS.earlier[test.id()], reverse=True)[:count]
+
+
+def jobs_with_stolen_time(tally, tests, times, share):
+    """Each runs a test so many times. The folder of each failure is kept, with that run's number."""
+
+    def work(test):
+        folder = folder_of(test.id())
+        with thief.stealing(share, as_root([])):
+            for number in range(1, times + 1):
+                if not _run_apart(tally, test, f"{test.id()} #{number}"):
+                    run(as_root(["rm", "-rf", f"{folder}-{number}"]))
+                    os.rename(folder, f"{folder}-{number}")
+
+    return [Job(functools.partial(work, test), test.cores, _expected_s(test)) for test in tests]

@@ -4,9 +4,11 @@ import threading
 import time
 from collections.abc import Callable, Iterable
 
-from runner import durations
 from runner.commands import Outcome
+from runner.history import DURATIONS, MARGINS
 from runner.reasons import reason_in
+
+TIGHTEST_SHOWN = 20
 
 
 def _numbers(bugs: Iterable[int]) -> str:
@@ -21,7 +23,6 @@ class Tally:
         self._failed: list[str] = []
         self._failed_as_expected = 0
         self._passed_unexpectedly: list[str] = []
-        self._seconds: dict[str, float] = {}
         self._core_seconds: dict[str, float] = collections.defaultdict(float)
         self._lock = threading.RLock()
         self._began = time.monotonic()
@@ -35,7 +36,7 @@ class Tally:
     def _charge(self, module: str, name: str, seconds: float) -> None:
         """The calling job has held its cores for so long."""
         if seconds:
-            self._seconds[name] = round(seconds, 1)
+            DURATIONS.new[name] = round(seconds, 1)
             self._core_seconds[module] += seconds * len(os.sched_getaffinity(0))
 
     def record(
@@ -88,8 +89,13 @@ class Tally:
 
     def conclude(self) -> int:
         """Prints the last lines, and returns the exit status."""
-        if self._seconds:
-            durations.keep(self._seconds)
+        DURATIONS.keep()
+        MARGINS.keep()
+        if MARGINS.new:
+            print("The tests that came nearest to a limit:")
+            for name in sorted(MARGINS.new, key=MARGINS.new.__getitem__, reverse=True)[:TIGHTEST_SHOWN]:
+                print("{:8.0%} {name}, by {}".format(*MARGINS.new[name], name=name))
+        if self._core_seconds:
             print("Core-seconds that each module held:")
             for module, seconds in sorted(self._core_seconds.items(), key=lambda each: -each[1]):
                 print(f"{seconds:8.0f} {module}")

@@ -21,16 +21,17 @@ A test of a bug that is still open puts the assertion about that bug, and nothin
 import contextlib
 import json
 import os
+import random
 import socket
 import unittest
 from pathlib import Path
 
-from lab import ClientHarmed, LabError, ServiceAtFault
+from lab import ClientHarmed, LabError, ServiceAtFault, margins
 from lab.clients import SPARE_CARD, Download, IsoClient, Load
 from lab.driver import Lab
 from lab.layout import SERVICE_ADDRESS, SERVICE_PORT, built
 
-__all__ = ["ALONE", "Download", "IsoClient", "Lab", "LabError", "Load", "SystemTest", "folder_of"]
+__all__ = ["ALONE", "Download", "IsoClient", "Lab", "LabError", "Load", "SystemTest", "folder_of", "on_cores"]
 
 # As a test's `cores`: more than any machine has, so nothing else runs beside it. That is also for a
 # test that writes hundreds of MiB to its disks, since all labs' disks and etcds sync the host's one.
@@ -45,17 +46,52 @@ def folder_of(test_id):
     return built(os.path.join("system-tests", test_id))
 
 
+def on_cores(count):
+    """For a test that needs other cores than the rest of its class."""
+
+    def mark(test):
+        test.cores = count
+        return test
+
+    return mark
+
+
 class SystemTest(unittest.TestCase):
     cores = 6  # each test of the class is pinned to so many, which no other test uses
     least_cores = 1  # on a machine with fewer, a failure says nothing about Abreast
     storage = "none"  # as the lab's option; None for what `abreast init` writes, as under `--stored`
     timeout_s = 240
-    usual_s = 10  # roughly, so that the runner can start the long ones first
+
+    def __init__(self, name="runTest"):
+        super().__init__(name)
+        self.cores = getattr(getattr(self, name, None), "cores", self.cores)
 
     def setUp(self):
         self.folder = folder_of(self.id())
         os.makedirs(self.folder, exist_ok=True)
         self._labs = []
+        random.seed(f"{os.environ['ABREAST_SEED']} {self.id()}")
+
+    def _note_margin(self, less, more):
+        # Times and rates are floats. Counts, which are often just one apart, are not.
+        if isinstance(less, float | int) and isinstance(more, float | int) and float in (type(less), type(more)):
+            margins.note(self.folder, "an assertion", less, more)
+
+    def assertLess(self, a, b, msg=None):
+        self._note_margin(a, b)
+        super().assertLess(a, b, msg)
+
+    def assertLessEqual(self, a, b, msg=None):
+        self._note_margin(a, b)
+        super().assertLessEqual(a, b, msg)
+
+    def assertGreater(self, a, b, msg=None):
+        self._note_margin(b, a)
+        super().assertGreater(a, b, msg)
+
+    def assertGreaterEqual(self, a, b, msg=None):
+        self._note_margin(b, a)
+        super().assertGreaterEqual(a, b, msg)
 
     @contextlib.contextmanager
     def known_bug(self, number):
