@@ -22,7 +22,6 @@ from test_security_secrets import CARD_NUMBER
 
 class Archives(FaultTest):
     storage = "checkpoint"
-    usual_s = 25
 
     def setUp(self):
         super().setUp()

@@ -31,8 +31,6 @@ def ask(connection):
 
 
 class Backoff(FaultTest):
-    usual_s = 15
-
     def answered_at(self, connection):
         self.assertEqual(talk.next_answer(connection)[iso8583.TYPE], "0810")
         return time.monotonic()

@@ -10,7 +10,7 @@ from pathlib import Path
 from lab import disks
 from lab.machines import write_toml
 from lab.single_faults import wait_steady
-from support import obliging
+from support import obliging, on_cores
 from support.disks import break_disk, failing_writes, first_block, hung_disk, thin_disk
 from support.obliging import ask
 from test_input_log import COUNTER
@@ -33,6 +33,8 @@ class BadDiskTest(PowerCutTest):
 
 
 class FailedSyncs(BadDiskTest):
+    cores = 2
+
     def test_nothing_is_built_on_a_commit_that_only_the_page_cache_has(self):
         lab = self.start_lab(guest=obliging.COMMAND, unstarted=True)
         image = self.enterContext(thin_disk(lab.layout.file("pool"), POOL_MIB))
@@ -87,6 +89,8 @@ class RemovedStores(BadDiskTest):
 
 
 class DeadDisks(BadDiskTest):
+    cores = 2
+
     def test_one_that_cannot_be_mounted_keeps_nobody_waiting(self):
         def lose_superblock():
             with open(lab.layout.disk("b"), "r+b") as image:
@@ -122,6 +126,7 @@ class DeadDisks(BadDiskTest):
         with hung_disk(lab, "b"):
             self.crash_after_the_strike(lab, count)
 
+    @on_cores(4)
     def test_nor_a_damaged_copy_of_the_servers_program(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         folder.chmod(0o755)
@@ -173,6 +178,7 @@ def has_verdict(status):
 class StateFolder(BadDiskTest):
     """Each kind of file on one machine is spoilt in each way, while the power is off."""
 
+    cores = 2
     storage = "log"
 
     def spoil_each_way(self, pattern):

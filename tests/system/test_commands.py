@@ -30,7 +30,7 @@ class CommandTest(SystemTest):
 
 
 class Files(CommandTest):
-    cores = 3
+    cores = 2
 
     def setUp(self):
         super().setUp()
@@ -168,6 +168,8 @@ class Files(CommandTest):
 
 
 class Watching(CommandTest):
+    cores = 2
+
     def test_status_and_wait_follow_a_failover_and_the_next_resync(self):
         lab = self.start_lab(cards=1 << 20, link_mbit=600)  # so that a resync lasts for seconds
         for machine in "ab":

@@ -30,7 +30,6 @@ def cut_differently(one, other):
 
 class HarmlessDifferences(SystemTest):
     timeout_s = 420
-    usual_s = 50
 
     def read_streams(self, path):
         streams = {}

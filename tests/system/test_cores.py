@@ -15,7 +15,6 @@ AUTHORIZER = {"cores": CORES, "threads": CORES + 1, "work": 1}
 
 class Servers(ServerTest):
     cores = 12
-    usual_s = 40
 
     def asker(self, lab):
         connection = self.connect(lab, port=PORT)
@@ -74,7 +73,6 @@ class Servers(ServerTest):
 
 class Authorizer(FaultTest):
     cores = 12
-    usual_s = 40
 
     def test_every_fault_of_a_replica(self):
         lab = self.start_lab(**AUTHORIZER)
@@ -104,7 +102,6 @@ class Authorizer(FaultTest):
 
 class Storms(FaultTest):
     cores = ALONE
-    usual_s = 10
 
     def rest_through_a_takeover(self, storage):
         def rests(status):

@@ -9,7 +9,7 @@ import time
 
 from lab import redis_server
 from lab.layout import CLIENT_ADDRESSES, FRONT, SERVICE_ADDRESS
-from support import obliging
+from support import obliging, on_cores
 from support.faults import FaultTest
 from support.obliging import ask
 from test_redis import Connection
@@ -49,8 +49,8 @@ def set_filter(connection, program):
 
 
 class Crashes(FaultTest):
+    cores = 2
     storage = "checkpoint"
-    usual_s = 20
 
     def start_counter(self, guest=obliging.COMMAND, **options):
         """A lab, and a function that gives the next number, always on the same connection."""
@@ -263,6 +263,7 @@ class Crashes(FaultTest):
             self.assertEqual(client.recv(4096), result)
             self.assertEqual((count(), lab.status()["epoch"]), (number, epoch))
 
+    @on_cores(4)
     def test_a_lone_server_that_is_killed_under_load_comes_back_and_resets_nobody(self):
         lab = self.start_lab()
         with self.load_through_an_outage(lab, trickle=0, patience=30):

@@ -11,7 +11,7 @@ from support import SystemTest
 
 class Create(SystemTest):
     storage = None
-    cores = 4
+    cores = 2
 
     def test_one_that_was_held_up_leaves_the_service_that_another_has_created(self):
         volume = self.enterContext(tempfile.TemporaryDirectory())

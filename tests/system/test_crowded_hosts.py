@@ -11,7 +11,6 @@ def released_alone(status, names):
 
 class CrowdedHosts(SystemTest):
     storage = None
-    usual_s = 20
 
     def test_an_overload_leaves_the_spare_warm_and_a_failure_leaves_nobody_alone(self):
         lab = self.start_lab(spares=1, fill=True, work=200)

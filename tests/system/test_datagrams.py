@@ -22,7 +22,7 @@ threading.Thread(target=collect).start()
 
 
 class Arrivals(SystemTest):
-    cores = 4
+    cores = 2
     storage = None
 
     def start(self, **options):

@@ -48,7 +48,6 @@ def storing(first_statement="pass"):
 
 class DeployTest(FaultTest):
     storage = None
-    usual_s = 15
 
     def setUp(self):
         super().setUp()
@@ -218,7 +217,6 @@ class Authorizer(DeployTest):
 
 
 class Faults(DeployTest):
-    usual_s = 50
     # What the primary logs as it comes to each step.
     STEPS = ["A deploy begins", "The backup loads", "Clients wait while", "The new build is ready", "is accepted"]
 
@@ -324,6 +322,8 @@ class OtherServers(DeployTest):
 
 
 class StoringServer(DeployTest):
+    cores = 2
+
     def setUp(self):
         super().setUp()
         self.lab = self.start_lab(guest=storing())
@@ -505,7 +505,7 @@ nameless.write(b'x' * (2 << 20)); os.remove('nameless')
 class ChangedMachines(DeployTest):
     """The service's state names what it runs, whatever has become of the machines' files."""
 
-    cores = 4
+    cores = 2
 
     def assert_outlasts_a_power_cut(self, lab):
         client = self.connect(lab, 30)

@@ -59,7 +59,6 @@ for _words in SINGLE_FAULTS:
 
 class Schedules(SingleFaultTest):
     timeout_s = 300
-    usual_s = 80
 
     def generator(self):
         seed = random.getrandbits(32)

@@ -170,8 +170,6 @@ class Claimants(FleetTest):
 
 
 class WarmSpares(FleetTest):
-    usual_s = 25
-
     def wait_warm_spares(self, lab, machine, expected):
         """`expected` is the sorted names of the pairs' warm spares. Returns them by service."""
 
@@ -222,6 +220,8 @@ class WarmSpares(FleetTest):
 
 
 class ChangedFiles(FleetTest):
+    cores = 2
+
     def service_file(self, lab):
         return Path(lab.layout.file("services/pair1.toml"))
 
@@ -286,6 +286,8 @@ class ChangedFiles(FleetTest):
 
 class UnfillablePlace(FleetTest):
     """The spare can't fill the place of pair2. That must not cost pair1 its warm copy."""
+
+    cores = 2
 
     def start_warm(self):
         lab = self.start_lab(pairs=2, spares=1)
@@ -501,8 +503,6 @@ class Pool(FleetTest):
 
 
 class StuckJoiner(FleetTest):
-    usual_s = 25
-
     def test_a_spare_whose_copy_stands_still_leaves_the_place_to_another(self):
         lab = self.start_lab([COLD], pairs=1, spares=2)
         before = lab.wait_for("two spares", lambda now: len(now["spares"]) == 2)

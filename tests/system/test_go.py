@@ -21,7 +21,6 @@ PATIENCE_S = 60
 class Go(SystemTest):
     storage = None
     cores = 4
-    usual_s = 10
 
     def outlasts_two_failovers(self, name: str) -> None:
         server = GO_SERVERS[name]

@@ -78,7 +78,6 @@ class ChurnWithoutStorage(Churn):
 class OneLargeWrite(VolumeTest):
     cores = ALONE
     storage = None
-    usual_s = 20
 
     def write(self, statements, **options):
         """Gives the status before and after the server has run them."""

@@ -18,7 +18,6 @@ class ImageTest(SystemTest):
     """Verifying is too slow for the promise about stalls, so that alone is not checked."""
 
     cores = 4
-    usual_s = 40
 
     def start_lab(self, **options):
         return super().start_lab(**{"inject": "all", "verify": True} | options)

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from lab.layout import built
-from support import obliging
+from support import obliging, on_cores
 from support.disks import hung_disk
 from support.obliging import ask
 from test_power_cuts import PowerCutTest
@@ -89,6 +89,8 @@ class UnderLoad(InputLogTest):
 
 
 class Replays(InputLogTest):
+    cores = 2
+
     def count_through(self, strike, **options):
         """Gives the last number before the strike, and the first after it."""
         lab, client = self.start(**options)
@@ -111,6 +113,7 @@ class Replays(InputLogTest):
         told, following = self.count_through(crash)
         self.assertEqual(following, told + 1)
 
+    @on_cores(4)
     def test_and_a_restart_of_a_server_that_crashes_in_the_very_next_batch(self):
         lab, client = self.start()
         ask(client, "exec('import time; file = os.open(\"/tmp/debits\", os.O_CREAT | os.O_WRONLY)', globals())")
@@ -136,6 +139,8 @@ class Replays(InputLogTest):
 
 class SeldomCheckpoints(InputLogTest):
     """The log keeps the promises that checkpoints do, however far apart those are."""
+
+    cores = 2
 
     def start_counting(self):
         lab, client = self.start()
@@ -166,6 +171,7 @@ class SeldomCheckpoints(InputLogTest):
             time.sleep(0.2)
             self.assertNotIn("reach the disks", lab.status()["note"])
 
+    @on_cores(4)
     def test_a_disk_that_hangs_is_struck_within_the_promised_stall(self):
         lab = self.start_lab(set=SELDOM)
         with self.load(lab, hw_share=0, trickle=0, rate=200, connections=10):
@@ -187,6 +193,8 @@ class SeldomCheckpoints(InputLogTest):
 
 
 class UnreadCode(InputLogTest):
+    cores = 2
+
     def serves_after_replays(self, lab):
         def has_a_verdict(status):
             return status["serving"] or all("does not match" in lab.log(machine) for machine in "ab")

@@ -11,7 +11,6 @@ SILENCE_S = 7
 
 class LateArbiter(FaultTest):
     storage = None
-    usual_s = 15
 
     def restart_before_the_arbiter(self, lab, machines):
         lab.fault("kill " + ",".join(machines))

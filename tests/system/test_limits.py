@@ -8,7 +8,7 @@ from pathlib import Path
 
 from lab import relay
 from lab.layout import ROOT
-from support import Load, SystemTest, obliging
+from support import Load, SystemTest, obliging, on_cores
 from support.obliging import ask
 
 MIB = 1 << 20
@@ -16,7 +16,7 @@ WRITE_A_MIB = "os.write(kept, bytes(1 << 20))"
 
 
 class Limits(SystemTest):
-    cores = 4
+    cores = 2
 
     def start(self, *settings, **options):
         lab = self.start_lab(guest=obliging.COMMAND, set=list(settings), verify=True, **options)
@@ -163,6 +163,7 @@ class Limits(SystemTest):
             self.assertEqual({ask(client, "6 * 7") for client in clients}, {42})
             lab.restart()
 
+    @on_cores(4)
     def test_changes_under_load_disturb_no_client(self):
         lab = self.start_lab(inject="all")
         with Load(lab, connections=200, rate=2000, hw_share=0.01, trickle=20):

@@ -57,8 +57,6 @@ class MiddleboxTest(SystemTest):
 
 
 class Nat(MiddleboxTest):
-    usual_s = 15
-
     def start_behind_a_nat(self):
         lab = self.start_with_stores()
         self.nft(lab, "r1", f"""table ip nat {{
@@ -122,8 +120,6 @@ class Nat(MiddleboxTest):
 
 
 class Lines(MiddleboxTest):
-    usual_s = 25
-
     def download(self, connections, count):
         """Gives the seconds until each has had so many bytes."""
         left, began = dict.fromkeys(connections, count), time.monotonic()
@@ -181,8 +177,6 @@ class Mtu(MiddleboxTest):
 
 
 class LinksFirewall(MiddleboxTest):
-    usual_s = 15
-
     def test_one_that_forgets_idle_connections_keeps_all_of_the_links(self):
         lab = self.start(unstarted=True)
         for machine in "ab":

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from lab.layout import ARBITER, LINK, SERVICE_PORT, port
 from lab.single_faults import wait_steady
-from support import obliging
+from support import obliging, on_cores
 from support.capture import Capture
 from support.servers import Repeating
 from support.volumes import GUEST_USER, VolumeTest, run
@@ -31,6 +31,8 @@ files = {}
 
 
 class Tools(VolumeTest):
+    cores = 2
+
     def test_every_machine_sees_at_once_what_any_other_or_the_server_has_written(self):
         self.put_on_disk("first", "from the disk\n")
         lab = self.start(spares=1, verify=True)
@@ -359,8 +361,9 @@ class Locks(VolumeTest):
 
 
 class Outages(VolumeTest):
-    usual_s = 20
+    cores = 2
 
+    @on_cores(4)
     def test_each_append_is_applied_once_through_every_kind_of_failover(self):
         lab = self.start(spares=2, inject="all", storage="checkpoint")
         wait_steady(lab)
@@ -498,6 +501,7 @@ class Outages(VolumeTest):
         lab.fault("kill arbiter")
         self.assertEqual([self.shell(machine, "cat rates") for machine in "ab"], ["1.0"] * 2)
 
+    @on_cores(4)
     def test_nor_does_it_on_a_spare(self):  # bug 680
         self.put_on_disk("rates", "1.0")
         lab = self.start(spares=1, storage=None)

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from lab import processes
 from lab.layout import ROOT
+from support import on_cores
 from support.volumes import GUEST_USER, Program, VolumeTest, run
 
 WAYS = """
@@ -134,6 +135,7 @@ def link_of(path):
 
 
 class AsOnADisk(VolumeTest):
+    cores = 2
     storage = None
 
     def start_programs(self, text="0", flags=0):
@@ -378,6 +380,7 @@ class AsOnADisk(VolumeTest):
         run(writer, RING)
         self.assertEqual(writer(READS[0]), b"XX11")
 
+    @on_cores(4)
     def test_in_an_outage_many_cached_reads_fail_together(self):  # bug 991
         _, reader, _ = self.start_programs()
         run(reader, "from concurrent.futures import ThreadPoolExecutor; sink = os.pipe()[1]")

@@ -110,7 +110,6 @@ def random_call(draw, open_slots, paths):
 
 
 class AgainstLinux(VolumeTest):
-    usual_s = 25
     # More can be tried by hand, with other numbers in this variable.
     SEED = int(os.environ.get("ABREAST_FILE_SEED", "1"))
     LEAST_CALLS = 8000
@@ -164,7 +163,6 @@ def approve(number):
 
 class Settlement(VolumeTest):
     storage = "checkpoint"
-    usual_s = 30
 
     def copy_from(self, machine):
         copy = self.make_folder() / "copy"

@@ -38,7 +38,7 @@ for line in (talk := client.accept()[0].makefile("rw")):
 
 class Udp(SystemTest):
     storage = None
-    cores = 4
+    cores = 2
 
     def setUp(self):
         super().setUp()
@@ -89,7 +89,6 @@ class Examples(SystemTest):
 
     storage = None
     cores = 4
-    usual_s = 15
 
     def follow_issuer(self, server, sends_datagrams=True):
         gateway = self.enterContext(named_gateway(os.path.join(self.folder, "lab"), server, inject="all"))

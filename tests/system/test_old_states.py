@@ -32,8 +32,6 @@ def count(connection):
 
 
 class CounterTest(FaultTest):
-    usual_s = 15
-
     def start_counter(self, **options):
         lab = self.start_lab(guest=["/usr/bin/python3", "-c", COUNTER], **options)
         wait_steady(lab)

@@ -10,8 +10,6 @@ from support.faults import FaultTest
 
 
 class PairRule(FaultTest):
-    usual_s = 15
-
     def drop(self, lab, machine, which):
         rules = "; ".join(f'{side} "{port(machine, LINK)}" {which} drop' for side in ("iifname", "oifname"))
         chain = "chain passing { type filter hook forward priority 0; %s; }" % rules

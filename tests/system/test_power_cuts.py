@@ -17,7 +17,7 @@ from lab.layout import built
 from lab.machines import STORAGE_KEY, write_toml
 from lab.single_faults import wait_steady
 from lab.state import State
-from support import ServiceAtFault, obliging
+from support import ServiceAtFault, obliging, on_cores
 from support.faults import FaultTest
 from support.obliging import ask
 from test_redis import Connection
@@ -44,7 +44,6 @@ def is_as_safe_as_it_gets(status):
 
 class PowerCutTest(FaultTest):
     storage = None
-    usual_s = 25
 
     def cut_power(self, lab, while_off=lambda: None, protected=True):
         before = lab.status()
@@ -176,6 +175,9 @@ class Compaction(PowerCutTest):
 
 
 class Stopping(PowerCutTest):
+    cores = 2
+
+    @on_cores(4)
     def test_every_machine_ends_with_both_disks_counting_and_the_next_start_carries_on(self):
         lab = self.start_lab(spares=1)
         with self.load_through_an_outage(lab, trickle=0, patience=60):
@@ -190,6 +192,7 @@ class Stopping(PowerCutTest):
             self.assertEqual(lab.restart(PROTECTED_WITHIN_S)["epoch"], before["epoch"] + 1)
             wait_steady(lab)
 
+    @on_cores(4)
     def test_the_next_start_needs_no_spare(self):  # bug 997
         lab = self.start_lab(spares=1)
         # The load keeps the replicas saving to their last moment.
@@ -219,6 +222,7 @@ class Stopping(PowerCutTest):
         lab.wait_protected(PROTECTED_WITHIN_S)
         self.assertEqual(count(), 2)
 
+    @on_cores(4)
     def test_a_second_stop_succeeds_and_no_order_comes_back_with_a_snapshot_of_etcd(self):
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)
@@ -432,6 +436,8 @@ class SlowDisks(PowerCutTest):
 
 
 class BadDisks(PowerCutTest):
+    cores = 2
+
     def test_a_disk_that_was_left_behind_waits_for_the_one_that_counts(self):
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)
@@ -510,6 +516,7 @@ class BadDisks(PowerCutTest):
         self.assertEqual(refusal.returncode, 1)
         self.assertRegex(refusal.stderr, "may still be on the disk of a")
 
+    @on_cores(4)
     def test_nor_on_a_machine_that_has_never_seen_the_service(self):
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)

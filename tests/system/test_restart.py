@@ -13,7 +13,7 @@ from pathlib import Path
 
 from lab import redis_server
 from lab.single_faults import wait_steady
-from support import obliging
+from support import obliging, on_cores
 from support.obliging import ask
 from support.servers import ServerTest
 from test_upkeep import change_settings
@@ -73,6 +73,9 @@ class RestartTest(ServerTest):
 
 
 class Restart(RestartTest):
+    cores = 2
+
+    @on_cores(4)
     def test_redis_keeps_each_increment_that_it_confirmed_under_load(self):
         lab = self.start(redis_server.command("--appendonly", "yes", "--appendfsync", "always"))
 
@@ -171,7 +174,7 @@ class Restart(RestartTest):
 
 class WithTheDefaultStorage(RestartTest):
     storage = None
-    cores = 4
+    cores = 2
 
     def test_clients_that_only_wait_are_reset(self):
         self.assert_waiting_clients_are_reset(self.start(obliging.COMMAND))
@@ -383,6 +386,7 @@ class WithTheDefaultStorage(RestartTest):
         time.sleep(1)  # for any failover that this has caused to show
         wait_steady(lab, 30)
 
+    @on_cores(4)
     def test_no_replica_takes_over_from_one_that_has_obeyed_first(self):
         lab = self.start(obliging.COMMAND, spares=1)
         for _ in range(3):

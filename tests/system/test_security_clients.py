@@ -110,7 +110,6 @@ class Spoofing(ClientTest):
 
 class Hogs(ClientTest):
     timeout_s = 280
-    usual_s = 100
 
     def most_mib(self, lab):
         """The larger machine's memory."""

@@ -19,6 +19,8 @@ VXLAN_PORT, VXLAN_ID = 4789, 1
 
 
 class Hardening(SystemTest):
+    cores = 2
+
     def test_abreast_has_stack_protectors_and_fortified_calls(self):
         program = Path(built("abreast")).read_bytes()
         for name in (b"__stack_chk_fail\0", b"__memcpy_chk\0"):

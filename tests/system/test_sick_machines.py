@@ -13,8 +13,6 @@ from support.faults import FaultTest
 
 
 class SickMachine(FaultTest):
-    usual_s = 15
-
     def drop(self, lab, *rules):
         chain = "chain passing { type filter hook forward priority 0; %s; }" % "; ".join(rules)
         self.assert_succeeds(lab.run_on("switch", ["nft", f"table bridge sick {{ {chain}; }}"]))
@@ -133,8 +131,6 @@ class SickMachine(FaultTest):
 class WrongVerdictOfTwoMachines(FaultTest):
     """The primary's link port is dead, so it puts its sound backup out. Then it loses power."""
 
-    usual_s = 15
-
     def outlive(self, lab, while_off=lambda machine: None):
         with self.load_through_an_outage(lab, trickle=0):
             wait_steady(lab)
@@ -159,7 +155,6 @@ class WrongVerdictOfTwoMachines(FaultTest):
 
 class BothStutter(FaultTest):
     cores = ALONE
-    usual_s = 15
 
     def test_the_main_load_stalls_no_longer_than_the_bound(self):
         lab = self.start_lab(inject="stack")

@@ -10,7 +10,7 @@ from lab.gateways import Site
 from lab.layout import Layout
 from lab.machines import make_certificate
 from lab.single_faults import wait_steady
-from support import obliging
+from support import obliging, on_cores
 from support.obliging import ask
 from support.servers import Repeating, ServerTest
 
@@ -83,6 +83,8 @@ def reload(lab, *options):
 
 
 class Signal(ServerTest):
+    cores = 2
+
     def new_certificate(self):
         make_certificate(self.files, "new", [])
         os.chmod(self.files.file("new.key"), 0o644)
@@ -98,6 +100,7 @@ class Signal(ServerTest):
         self.assertEqual(hashlib.sha256(connection.getpeercert(True)).hexdigest(), certificate)
         return connection
 
+    @on_cores(4)
     def test_a_server_changes_its_certificate_under_load_once_and_for_good(self):
         folder = self.enterContext(tempfile.TemporaryDirectory())
         os.chmod(folder, 0o755)
@@ -129,6 +132,7 @@ class Signal(ServerTest):
             self.assertEqual(signal("primary", "SIGHUP").returncode, 0)
             lab.wait_for("another reload", lambda _: reloads(idle) == 2)
 
+    @on_cores(4)
     def test_an_id_stands_for_one_signal_and_outlasts_a_restart(self):
         def give(name):
             lab.command("abreast", "primary", "signal", name, "--id", "7", "--unrehearsed")

@@ -15,7 +15,6 @@ FAULTS = ("kill primary", "kill backup", "pause primary", "cut primary", "kill-g
 
 class SlowPaths(FaultTest):
     cores = 5
-    usual_s = 50
     DISTANT = {"client_rtt": 40, "link_rtt": 2}
 
     def download_through_faults(self, lab, readers):

@@ -198,7 +198,7 @@ def a_large_send_buffer(server):
 
 
 class Sockets(SystemTest):
-    cores = 3
+    cores = 2
 
     def assert_as_on_linux(self, *scripts):
         control, guest = Puppet(self, mode="kernel"), Puppet(self)
@@ -219,8 +219,7 @@ class Sockets(SystemTest):
 
 
 class Dials(SystemTest):
-    cores = 4
-    usual_s = 20
+    cores = 2
 
     def start(self, request_bytes):
         """The server, and a peer that closes first and then ignores any RST."""

@@ -10,7 +10,6 @@ CARDS, SURGE_S = 1_000_000, 4
 
 class Surge(SystemTest):
     cores = ALONE
-    usual_s = 35
 
     def test_its_backlog_drains_at_full_speed_as_soon_as_it_has_passed(self):
         lab = self.start_lab(cards=CARDS)

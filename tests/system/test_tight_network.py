@@ -12,7 +12,6 @@ MOST_STALL_MS = 2000
 
 class TightNetwork(SystemTest):
     cores = ALONE
-    usual_s = 35
 
     def test_a_failover_just_after_a_resync_keeps_the_bound(self):
         lab = self.start_lab(link_rtt=2, machine_pps=200_000, cards=CARDS, fill=True)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from lab.fleet import SMALL_PAIRS
 from lab.state import State
-from support import Load, SystemTest
+from support import Load, SystemTest, on_cores
 
 LOADER = "/lib64/ld-linux-x86-64.so.2"
 # Counts its client's lines. Its answers also show what it was made of.
@@ -62,7 +62,7 @@ AUDITOR = "unsigned la_version(unsigned version) { return version; }"
 
 
 class Updates(SystemTest):
-    cores = 3
+    cores = 2
 
     def setUp(self):
         super().setUp()
@@ -352,6 +352,7 @@ class Updates(SystemTest):
         lab.kill("backup")
         self.assertIn(spare, map(lab.wait_protected(20).get, ("primary", "backup")))
 
+    @on_cores(3)
     def test_a_loaded_service_outlives_an_update_of_libc_and_a_reboot_of_each_machine(self):
         lab = self.start_lab()
         libc, new = Path("/lib/x86_64-linux-gnu/libc.so.6"), self.root / "libc.so.6"

@@ -12,8 +12,6 @@ NEW_FIELD = "The runtime has one more field."
 
 
 class Upgrades(DeployTest):
-    usual_s = 60
-
     def setUp(self):
         super().setUp()
         self.next = self.enterContext(upgrades.next_release())

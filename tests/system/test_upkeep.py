@@ -160,8 +160,6 @@ class StorageKey(UpkeepTest):
 
 
 class Etcd(UpkeepTest):
-    usual_s = 25
-
     def etcdctl(self, lab, *words, given=""):
         file = lab.layout.file
         own = file(lab.state().machines[0])

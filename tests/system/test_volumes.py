@@ -14,7 +14,7 @@ from pathlib import Path
 
 from lab import redis_server
 from lab.layout import built
-from support import obliging
+from support import obliging, on_cores
 from support.obliging import ask
 from support.servers import ServerTest
 
@@ -55,6 +55,8 @@ class FolderTest(ServerTest):
 
 
 class WithoutAVolume(FolderTest):
+    cores = 2
+
     def assert_advised(self, lab):
         lab.wait_for("the advice", lambda status: self.advice in json.dumps(status["refused_calls"]))
         lab.wait_for("it in the log", lambda _: self.advice in lab.log("a") + lab.log("b"))
@@ -243,6 +245,9 @@ cards = libc.mremap(libc.mmap(None, 8192, 1, 1, os.open("{self.data}/cards", 0),
 
 
 class WithAVolume(FolderTest):
+    cores = 2
+
+    @on_cores(4)
     def test_a_spool_has_each_job_once_through_the_ordeal(self):
         jobs = [f"job{number:04}" for number in range(2000)]
         for job in jobs:
@@ -324,7 +329,6 @@ class WithAVolume(FolderTest):
 
 class Commands(FolderTest):
     cores = 1
-    usual_s = 8
 
     def test_the_doctor_names_the_folder_to_add_and_is_content_once_it_is(self):
         self.deploy("journal", "")

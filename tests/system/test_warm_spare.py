@@ -16,7 +16,6 @@ EVICTION = "Taking over in epoch|Pairing anew in epoch"
 
 
 class WarmSpare(SystemTest):
-    usual_s = 20
     verifies = False
 
     def start_lab(self, **options):

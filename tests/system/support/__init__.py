@@ -41,6 +41,8 @@ ALONE = 1 << 16
 CARDS = 131_072
 assert CARDS > SPARE_CARD + 1
 
+LEAST_UNIX_TIME = 10**9
+
 
 def folder_of(test_id):
     return built(os.path.join("system-tests", test_id))
@@ -74,7 +76,7 @@ class SystemTest(unittest.TestCase):
 
     def _note_margin(self, less, more):
         # Times and rates are floats. Counts, which are often just one apart, are not.
-        if isinstance(less, float | int) and isinstance(more, float | int) and float in (type(less), type(more)):
+        if {type(less), type(more)} in ({float}, {float, int}) and more < LEAST_UNIX_TIME:
             margins.note(self.folder, "an assertion", less, more)
 
     def assertLess(self, a, b, msg=None):

@@ -66,7 +66,6 @@ class Repeating:
 
 class ServerTest(SystemTest):
     cores = 4
-    usual_s = 20
 
     def start_server(self, command, **options):
         """A protected lab with this guest. Keywords are the options of `./run lab up`."""
