@@ -10,11 +10,13 @@ target_link_libraries(abreast-sim PRIVATE simulator CLI11::CLI11)
 abreast_test(simulator_test SOURCES ${tests} USES simulator SHARDS 48)
 target_compile_definitions(simulator_test PRIVATE SCRIPTS="${CMAKE_CURRENT_SOURCE_DIR}/scripts")
 
+file(GLOB known_kinds CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/planted/lenient_*.patch)
 # The same sources always get the same seeds, so a second try can't clear a failure.
 function(sim_test name)
-  add_test(NAME sim_${name} COMMAND ${seeded} $<TARGET_FILE:abreast-sim> ${ARGN}
-    --kept-scripts ${CMAKE_CURRENT_SOURCE_DIR}/scripts)
-  set_tests_properties(sim_${name} PROPERTIES LABELS seeds)
+  add_test(NAME sim_${name} COMMAND ${seeded} ${CMAKE_CURRENT_SOURCE_DIR}/judge-seeds
+    $<TARGET_FILE:abreast-sim> ${ARGN} --kept-scripts ${CMAKE_CURRENT_SOURCE_DIR}/scripts)
+  set_tests_properties(sim_${name} PROPERTIES LABELS seeds
+    REQUIRED_FILES "${PROJECT_SOURCE_DIR}/tools/plant;${known_kinds}")
 endfunction()
 
 if(ABREAST_SANITIZE)

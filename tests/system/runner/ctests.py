@@ -74,7 +74,8 @@ class Test:
         printed = "".join(PRINTED.findall(output))
         verdict = "".join(VERDICT.findall(output))
         evidence = f"{stated(f'{verdict}. {reason_in(printed or output)}')}\n{printed or output}"
-        tally.record(self.build.named(self.name), passed, seconds, evidence, module=self.build.named(self._module()))
+        bugs = None if "gtest" in self.labels or "planted" in self.labels else known_bugs.met_in(printed)
+        tally.record(self.build.named(self.name), passed, seconds, evidence, bugs, self.build.named(self._module()))
         # CTest knows whole programs only, so their tests of known bugs are counted from what they print.
         for case, said in GTEST_CASE.findall(printed) if not self.build.name else ():
             if bugs := known_bugs.met_in(said):

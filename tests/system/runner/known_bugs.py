@@ -27,6 +27,6 @@ def complaints():
     listed = set(LISTED.findall(Path(ROOT, KNOWN_ISSUES).read_text()))
     for path in sorted(path for top in ("src", "tests") for path in Path(ROOT, top).rglob("*")):
         name = str(path.relative_to(ROOT))
-        if (path.suffix in (".cc", ".h", ".py") or path.name == "demands") and name not in EXAMPLES:
+        if (path.suffix in (".cc", ".h", ".py", ".patch") or path.name == "demands") and name not in EXAMPLES:
             for number in sorted(set(MARK.findall(path.read_text())) - listed):
                 yield f"{name} is marked for bug {number}, which {KNOWN_ISSUES} lacks."
