@@ -5,10 +5,11 @@ import os
 import re
 import shlex
 import threading
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
 
 from lab.layout import BUILD, ROOT
-from runner.commands import CORES, Outcome, output_of, run
+from runner.commands import CORES, Outcome, is_source, output_of, run
 
 # A macro whose value is a path, by which a test finds its samples.
 PATH_MACRO = re.compile(r'-D\w+="(/.*)"')
@@ -30,17 +31,31 @@ class Build:
         cmake = ["cmake", "-S", ROOT, "-B", self.folder, "-G", "Ninja", "--log-level=WARNING", *self._options]
         return run(["flock", self.folder, *cmake])
 
+    def _overtaken_objects(self) -> Iterator[str]:
+        """Ninja takes an object for up to date though a file of its was edited while it was being compiled."""
+        log = Path(self.folder, ".ninja_log")
+        rows = (line.split("\t") for line in (log.read_text().splitlines()[1:] if log.exists() else []))
+        spans = {name: (int(at) - (int(end) - int(start)) * 10**6, int(at)) for start, end, at, name, _ in rows}
+        written_at = functools.cache(lambda path: os.stat(path).st_mtime_ns if os.path.exists(path) else 0)
+        for name, files in self._read_dependencies().items():
+            began, ended = spans.get(name, (0, 0))
+            if any(began < written_at(path) <= ended for path in files if is_source(path)):
+                yield name
+
     def make(self, targets: Iterable[str] = ()) -> Outcome:
+        for name in self._overtaken_objects():
+            Path(self.folder, name).unlink(missing_ok=True)
         # The three other builds run side by side, and at full width would want over 2 GiB for each core.
         jobs = max(1, CORES // 2) if self.name else CORES
         return run(["flock", self.folder, "ninja", "-C", self.folder, "--quiet", "-j", str(jobs), *targets])
 
-    @functools.cached_property
-    def _dependencies(self) -> dict[str, list[str]]:
+    def _read_dependencies(self) -> dict[str, list[str]]:
         listing = output_of(["ninja", "-C", self.folder, "-t", "deps"])
         blocks = (block.splitlines() for block in listing.split("\n\n") if block.strip())
         path_of = functools.cache(lambda line: os.path.normpath(os.path.join(self.folder, line.strip())))
         return {head.partition(":")[0]: list(map(path_of, files)) for head, *files in blocks}
+
+    _dependencies = functools.cached_property(_read_dependencies)
 
     def files_read_for(self, object_file: str) -> list[str]:
         """The source and all the headers, as of the last build. None if it isn't built."""

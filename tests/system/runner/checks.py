@@ -34,9 +34,9 @@ def check_text(tally: Tally) -> None:
 
 def build(tally: Tally, only_for_labs: bool) -> bool:
     tally.begin("Building")
-    outcome = run([RUN, "build"]) if only_for_labs else PLAIN.make()
+    outcome = PLAIN.make(TEST_PROGRAMS if only_for_labs else ())
     if only_for_labs and outcome.passed:
-        outcome = PLAIN.make(TEST_PROGRAMS)
+        outcome = run([RUN, "build"])
     return tally.record("build", *outcome)
 
 
