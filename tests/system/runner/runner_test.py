@@ -1,6 +1,7 @@
-"""The allocator of cores and the kept verdicts, with jobs and checks that only pretend."""
+"""The allocator of cores, the kept verdicts and the judge of seeds, with jobs and checks that only pretend."""
 
 import os
+import subprocess
 import sys
 import tempfile
 import threading
@@ -118,6 +119,32 @@ class Verdicts(unittest.TestCase):
         for file in "source", "CMakeLists.txt":
             self.assertTrue(self.is_run(file, meanwhile=write_again))
             self.assertTrue(self.is_run(file))
+
+
+class JudgeOfSeeds(unittest.TestCase):
+    STALL = "FAILED seed 7: P3: a client stalled for 2 s"
+    CLAIM = "1.000 FAULT slow on a\n9.000 b: Taking over in epoch 3: the primary could not pair with the spare."
+
+    def judge(self, said, status=1, trace=""):
+        simulator = f'case "$*" in *--trace) echo "{trace}";; *) echo "Running\n{said}";; esac; exit {status}'
+        command = [HERE.parents[1] / "sim/judge-seeds", "sh", "-c", simulator, "sh", "--runs", "1"]
+        result = subprocess.run(command, capture_output=True, text=True)
+        self.assertNotIn("Known bug", result.stdout)
+        return result.returncode, "has the signs" in result.stdout
+
+    def test_the_simulators_verdict_stands_without_the_signs_of_a_known_bug(self):
+        self.assertEqual(self.judge("All passed.", status=0), (0, False))
+        self.assertEqual(self.judge("FAILED seed 7: P2: a wrong byte", trace=self.CLAIM), (1, False))
+        self.assertEqual(self.judge(self.STALL, trace="9.000 FAULT slow on a"), (1, False))
+        self.assertEqual(self.judge(self.STALL, trace=f"{self.CLAIM}\n9000.000 much later"), (1, False))
+
+    def test_and_with_them_unless_the_run_passes_with_that_bugs_patch(self):
+        self.assertEqual(self.judge(self.STALL, trace=self.CLAIM), (1, True))
+
+    def test_and_if_there_are_too_many_failures_or_others(self):
+        for said in "\n".join([self.STALL] * 4), f"{self.STALL}\nFAILED to reach a step":
+            self.assertEqual(self.judge(said, trace=self.CLAIM), (1, False))
+        self.assertEqual(self.judge(self.STALL, status=134, trace=self.CLAIM), (1, False))
 
 
 if __name__ == "__main__":
