@@ -35,7 +35,7 @@ class Durability {
 
   // Output that was made by the end of this batch may leave.
   uint64_t safe_through() const { return safe_through_; }
-  // The last commit that is in every later history. Its batch is 0 if there is none yet.
+  // The last commit that two seats hold. Its batch is 0 if there is none yet.
   const store::Position& cleared() const { return cleared_; }
   // False for a pair without storage, whose twins' agreement is enough.
   bool holds_output() const { return safe_through_ != UINT64_MAX; }
@@ -46,7 +46,7 @@ class Durability {
 
   void on_clearance(const Clearance& clearance) { clearance_ = clearance; }
   // Call it in each round, with the epoch that it joined in. Gives what the primary should know.
-  Saved follow(const store::Term& term);
+  Saved follow(const store::Term& term, bool is_enrolled);
 
   // For the primary.
 
@@ -98,6 +98,7 @@ class Durability {
   uint64_t safe_through_ = 0;
   uint64_t twin_has_ = 0;
   store::Position cleared_;
+  store::Position way_back_;
   store::Position anchor_;
 
   KeeperChoice keeper_{environment_, clocks_};

@@ -350,7 +350,7 @@ void Seats::survey() {
   bool one_backs = false;
   for (const Seat& seat : record_->seats) {
     if (seat.id == own_.stance.seat_id) continue;
-    OtherSeat& other = others_.emplace_back(OtherSeat{seat.name, seat.address});
+    OtherSeat& other = others_.emplace_back(OtherSeat{seat.name, seat.address, seat.id});
     const Acquaintance* one = acquaintances_.with_id(seat.id);
     const Acquaintance* machine = one != nullptr ? one : acquaintances_.at(seat.address);
     if (machine != nullptr) other.silent_for = acquaintances_.silence_of(*machine);

@@ -28,6 +28,7 @@ struct Standing {
 struct OtherSeat {
   std::string name;
   std::string address;
+  uint64_t id = 0;
   bool counts = false;  // when last heard it sat, and backed this epoch
   bool is_heard = false;
   bool runs_guest = false;
