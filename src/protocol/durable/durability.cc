@@ -26,14 +26,14 @@ uint64_t Durability::held_by(const Saved& saved, uint64_t by_guest) const {
   return saved.position.epoch == term_.epoch ? saved.position.batch : 0;
 }
 
-// A backup releases only what its guest has.
-Saved Durability::follow(const store::Term& term) {
+// A backup releases only what its guest has. The clearance may overtake the record that names it.
+Saved Durability::follow(const store::Term& term, bool is_enrolled) {
   term_ = term;
   Saved saved = disk_.saved();
   saved.log_needs = log_.needs_checkpoint_of();
   disk_.set_awaited(clearance_.awaits_backups_disk != 0);
   const uint64_t own = held_by(saved, UINT64_MAX);
-  const uint64_t by_commit = clearance_.through(own);
+  const uint64_t by_commit = clearance_.through(is_enrolled ? own : 0);
   // The primary's log knows nothing of the gaps that comparing has made in this one.
   const uint64_t by_log = std::min(clearance_.with_backups_log, log_.synced_through(by_commit));
   safe_through_ = std::max(by_commit, by_log);
@@ -57,7 +57,7 @@ void Durability::on_partner_gone() {
 
 void Durability::lead(const Situation& situation) {
   const Record& record = situation.record;
-  term_ = {record.lineage, record.restoration, record.epoch};
+  term_ = record.term();
   is_paired_ = situation.is_paired;
   if (situation.has_joiner) joiner_expected_at_ = clocks_.awake;
   wants_keeper(situation) ? keeper_.advance(record, situation.seats, situation.last_cut)
@@ -94,7 +94,7 @@ void Durability::lead(const Situation& situation) {
   clearance_.without_backup = std::max(clearance_.without_backup, cleared_with_keeper_);
   const uint64_t whole_elsewhere =
       std::max(std::min(partners, twin_has_), keeper_.status().is_whole ? keeper_.kept() : 0);
-  pin(partners_ ? std::min(cleared, twin_has_) : cleared, std::min(own, whole_elsewhere));
+  pin(cleared, std::min(own, whole_elsewhere));
 }
 
 bool Durability::wants_keeper(const Situation& situation) {
@@ -129,9 +129,12 @@ bool Durability::may_use_logs() const {
 }
 
 void Durability::pin(uint64_t cleared, uint64_t whole_twice) {
-  if (cleared != 0 && commit_of(cleared) > cleared_)
-    environment_.pin_cleared(cleared_ = commit_of(cleared));
-  const uint64_t anchor = std::min(whole_twice, cleared);
+  if (cleared != 0) cleared_ = std::max(cleared_, commit_of(cleared));
+  // A joiner may yet go on from the last that it has confirmed.
+  const uint64_t lasting = partners_ ? std::min(cleared, twin_has_) : cleared;
+  if (lasting != 0 && commit_of(lasting) > way_back_)
+    environment_.pin_cleared(way_back_ = commit_of(lasting));
+  const uint64_t anchor = std::min(whole_twice, lasting);
   if (anchor != 0 && commit_of(anchor) > anchor_)
     environment_.pin_anchor(anchor_ = commit_of(anchor));
 }

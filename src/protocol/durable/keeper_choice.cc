@@ -13,6 +13,10 @@ bool is_fit(const OtherSeat& seat) {
 
 void KeeperChoice::advance(const Record& record, std::span<const OtherSeat> seats,
                            uint64_t last_cut) {
+  // What its predecessor in the seat has confirmed went with that one's disk.
+  const Seat* keepers_seat = record.seat_with(seat_id_);
+  if (keepers_seat == nullptr) stop();
+  is_named_ = keepers_seat != nullptr && keepers_seat->keeps;
   const auto is_loser = [&](const OtherSeat& seat) {
     return record.standby && record.standby->name == seat.name;
   };
@@ -29,18 +33,17 @@ void KeeperChoice::advance(const Record& record, std::span<const OtherSeat> seat
       leaver = &seat;
     }
   }
-  const store::Term term{record.lineage, record.restoration, record.epoch};
   if (present != nullptr && present->counts) watch(last_cut);
   const bool is_useless = present == nullptr || stands_still();
   if (other == nullptr && is_useless) other = leaver;
   if (other != nullptr && (is_useless || present->is_leaving)) {
     if (present != nullptr) changes_in_vain_ = std::min(changes_in_vain_ + 1, kMostDoublings);
-    return start(*other, term, last_cut);
+    return start(*other, record, last_cut);
   }
   // A silent keeper would park the guest, which a pair can serve with as soon as its disk is back.
   if (present == nullptr || (record.backup && !present->is_heard)) return stop();
   is_heard_ = present->is_heard;
-  if (term != term_) start(*present, term, last_cut);
+  if (record.term() != term_) start(*present, record, last_cut);
 }
 
 void KeeperChoice::watch(uint64_t last_cut) {
@@ -61,10 +64,11 @@ bool KeeperChoice::stands_still() const {
          moved_at_ + std::max(kKeeperStandsStillAfter * (1 << changes_in_vain_), change_takes);
 }
 
-void KeeperChoice::start(const OtherSeat& seat, const store::Term& term, uint64_t last_cut) {
-  port_.start_keeping(seat.address, term);
+void KeeperChoice::start(const OtherSeat& seat, const Record& record, uint64_t last_cut) {
+  term_ = record.term();
+  port_.start_keeping(seat.address, term_);
   name_ = seat.name;
-  term_ = term;
+  seat_id_ = seat.id;
   status_ = {};
   kept_ = 0;
   cut_before_ = last_cut;

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "protocol/store/position.h"
+#include "protocol/store/holding.h"
 
 namespace abreast::replica {
 
@@ -73,6 +73,7 @@ struct Record {
   uint64_t revision = 0;      // counts the changes within the epoch, which only its primary makes
   bool serves_alone = false;  // on an operator's word, until a second seat counts
 
+  store::Term term() const { return {lineage, restoration, epoch}; }
   bool stands_by(const Member& member) const { return standby == member; }
   // The replicas that may claim the service with their guests.
   bool names(const Member& member) const {

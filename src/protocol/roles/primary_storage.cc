@@ -20,6 +20,10 @@ void Primary::update_clearance() {
   seats.note_cleared(durability_.cleared());
   gate.open_through(durability_.safe_through());
   replica_.outflow.set_alone(durability_.is_alone());
+  answer_waits_.on_gate(
+      {std::max(durability_.safe_through(), durability_.clearance().with_backups_log),
+       !output_leaves_by_log(), partner_releases()},
+      replica_.clocks.now);
   if (partner_releases() && !is_demoted()) send_clearance();
   const std::string& keeper = durability_.keeper().name();
   if (keeper == logged_keeper_) [[likely]]
@@ -159,7 +163,7 @@ void Primary::cut_alone() {
 bool Primary::save_alone() {
   if (save_step_ != SaveStep::kParking || guest_.consumed() != last_cut_.batch) return false;
   save_step_ = SaveStep::kCapturing;
-  replica_.disk.describe(term_of(session_.record()), last_cut_, guest_);
+  replica_.disk.describe(session_.record().term(), last_cut_, guest_);
   replica_.environment.keep_saving_image();
   replica_.environment.save_image();
   return true;
@@ -168,6 +172,7 @@ bool Primary::save_alone() {
 // The capture is over, or its sender has been ended.
 void Primary::end_save() {
   if (std::exchange(save_step_, SaveStep::kIdle) != SaveStep::kCapturing) return;
+  answer_waits_.on_checkpoint(last_cut_.batch, replica_.clocks.now);
   counts_.paused.add(replica_.clocks.now - last_cut_at_);
   last_cut_at_ = replica_.clocks.now;  // a resync needs the time in between
   batcher_.guest_resumed();
