@@ -21,7 +21,6 @@ using config::Path;
 
 constexpr const char* kLinkPort = ":7400";
 constexpr const char* kPackagedUser = "abreast-guest";
-constexpr ptrdiff_t kStandardMachines = 3;
 constexpr mode_t kPublic = 0644;
 constexpr mode_t kSecret = 0600;
 
@@ -137,12 +136,6 @@ std::string find_or_make_storage_key(const Path& top) {
   return config::read_text_file(storage.key_file, "the storage key");
 }
 
-// Those of earlier runs too.
-ptrdiff_t count_machines(const Path& top) {
-  return std::ranges::count_if(std::filesystem::directory_iterator(top),
-                               [](const Path& folder) { return exists(folder / "abreast.toml"); });
-}
-
 void init(const Arguments& arguments) {
   auto texts = make_configs(arguments);
   Path top = arguments.folder;
@@ -175,7 +168,6 @@ void init(const Arguments& arguments) {
   } else {
     fmt::print("{}\n", admin::kRiskOfNoStorage);
   }
-  if (count_machines(top) < kStandardMachines) fmt::print("{}\n", admin::kRiskOfTwoMachines);
 }
 
 }  // namespace
