@@ -77,6 +77,7 @@ void Host::start() {
   guest_paused_until_ = {};
   process_ = std::make_shared<Process>();
   if (settings_.stores) disk_.start();
+  keeping_.start();
   process_->node.emplace(*this, settings_, clock());
   wake_by(world_.now());
 }
@@ -95,6 +96,7 @@ void Host::crash(bool closes_connections) {
   if (!running()) return;
   process_->dead = true;
   disk_.stop();
+  keeping_.stop();
   for (const std::shared_ptr<Link>& link : {process_->link, process_->feed_link}) {
     if (!link) continue;
     if (!closes_connections || world_.random.percent(50)) link->lose_in_flight(index_);
@@ -363,14 +365,14 @@ void Host::run_feeder() {
 }
 
 void Host::report(const checkpoint::ImageNews& news) {
+  if (news.failure && process_->copier->loads() && process_->plan) {
+    world_.count("loads from a keeper that failed");
+    return process_->node->on_link_down(*news.failure);
+  }
   // No fault here garbles a message, so a refusal is a mistake in the protocol.
   if (news.failure) return world_.require(false, "contract: {}'s peer: {}", name(), *news.failure);
   using replica::ImageEvent;
-  if (process_->copier->loads()) {
-    disk_.check_loaded(process_->tracker->image().live);
-    process_->has_state = true;
-    process_->term = world_.oracle->begin_term();
-  }
+  if (process_->copier->loads()) on_loaded();
   if (news.event == ImageEvent::kReadyToCut) world_.reached(Step::kReadyToCut, *this);
   if (news.event == ImageEvent::kCaptured) world_.reached(Step::kCaptured, *this);
   if (news.event == ImageEvent::kArrived) world_.reached(Step::kArrived, *this);

@@ -8,6 +8,7 @@
 #include "sim/copier.h"
 #include "sim/disk.h"
 #include "sim/feeder.h"
+#include "sim/keeping.h"
 
 namespace abreast::sim {
 
@@ -49,9 +50,13 @@ class Host final : public replica::Environment {
     return synced_oath_ && synced_oath_->seat_id == seat.id;
   }
   // What it has synced as a keeper, and whether its own disk or shadow fits another's tail.
-  const GuestMemory* kept_image() const { return nullptr; }
-  store::Holding kept_holding() const { return {}; }
-  bool fits(const Host& /*keeper*/) const { return false; }
+  const GuestMemory* kept_image() const { return keeping_.image().get(); }
+  const store::Holding& kept_holding() const { return keeping_.holding(); }
+  bool fits(const Host& keeper) const { return keeping_.fits(keeper.keeping_); }
+  Keeping& keeping() { return keeping_; }
+  const store::Journals* journals() const {
+    return process_->journals ? &*process_->journals : nullptr;
+  }
   Disk& disk() { return disk_; }
   const Disk& disk() const { return disk_; }
   uint64_t incarnation() const { return process_->incarnation; }
@@ -99,6 +104,8 @@ class Host final : public replica::Environment {
 
   void wake_by(Time time) { alarm_.ring_by(time); }
   void deliver(Buffer frame);
+  // Gives a way to hand the node an event, which does nothing once the process has ended.
+  std::function<void(Scheduler::Action)> mailbox();
 
   void start_guest() override;
   bool start_guest_on_files() override;
@@ -146,7 +153,7 @@ class Host final : public replica::Environment {
   void keep_image_aside() override;
   size_t stale_image_bytes() override;
   void discard_shadow() override {}  // each guest gets one that holds anything
-  void expect_warm_joiner(bool expects) override;
+  void expect_warm_joiner(bool /*expects*/) override {}
   void reverse_image(uint64_t epoch) override;
   void start_feeding(uint64_t epoch) override;
   void pace_feed(checkpoint::FeedPace pace) override;
@@ -156,14 +163,16 @@ class Host final : public replica::Environment {
     disk_.open(lineage, ended);
   }
   const store::Status& store_status() override { return disk_.status(); }
-  void describe_checkpoint(const store::Manifest& manifest) override { disk_.describe(manifest); }
+  void describe_checkpoint(const store::Manifest& manifest) override {
+    keeping_.describe(manifest);
+  }
   void insist_on_store(bool insists) override { disk_.store().insist(insists); }
   store::Connections take_loaded_connections() override {
-    return disk_.store().take_loaded_connections();
+    return keeping_.real().take_loaded_connections();
   }
   void keep_saving_image() override;
   void save_image() override;
-  void load_image() override;
+  void load_image() override { start_loading(std::nullopt); }
   void rewind_image() override { process_->copier->rewind(); }
   bool log_input(const store::Stretch& stretch, Bytes entries,
                  const store::Position& checkpoint) override {
@@ -173,6 +182,29 @@ class Host final : public replica::Environment {
   std::optional<store::LoggedInput> take_logged_input(const store::Position& checkpoint) override {
     return disk_.log().take_found(checkpoint);
   }
+  void write_promise(const store::Promise& promise) override {
+    keeping_.real().write_promise(promise);
+  }
+  const store::KeeperStatus& keeper_status() override { return keeping_.status(); }
+  void discard_held(const store::Position& commit) override {
+    keeping_.real().discard_held(commit);
+  }
+  void pin_cleared(const store::Position& commit) override { keeping_.real().pin_cleared(commit); }
+  void pin_anchor(const store::Position& commit) override { keeping_.real().pin_anchor(commit); }
+  void start_keeping(const std::string& address, const store::Term& term) override {
+    keeping_.real().start_keeping(address, term);
+  }
+  void stop_keeping() override { keeping_.real().stop_keeping(); }
+  void grow_tail(bool grows) override { keeping_.real().grow_tail(grows); }
+  store::KeptStatus kept_status() override { return keeping_.real().kept_status(); }
+  bool shadow_fits(const store::Holding& tail) override {
+    return keeping_.real().shadow_fits(tail);
+  }
+  void survey_keeper(const std::string& address, const store::Holding& holding) override {
+    keeping_.real().survey_keeper(address, holding);
+  }
+  std::optional<store::Found> keeper_found() override { return keeping_.real().keeper_found(); }
+  void load_image_with(const store::LoadPlan& plan) override { start_loading(plan); }
   const replica::Release& guest_release() const override { return process_->release; }
   bool forget_release() override { return std::exchange(process_->release, {}).id != 0; }
   void prepare_next_guest(const replica::NextGuest& next) override;
@@ -211,11 +243,12 @@ class Host final : public replica::Environment {
     std::optional<replica::Node> node;
     std::optional<Guest> guest;
     std::optional<Tracker> tracker;  // made when first needed, and lasts as long as the guest
-    std::optional<store::Journal> journal;  // likewise, with storage
+    std::optional<store::Journals> journals;  // likewise
+    std::optional<store::LoadPlan> plan;      // of the last load, and what it should give
+    std::shared_ptr<const GuestMemory> planned_image;
     std::optional<Copier> copier;
     std::optional<Feeder> feeder;
     std::shared_ptr<Link> feed_link;
-    bool expects_warm_joiner = false;
     bool is_fed = false;  // by way of `link`
     uint64_t incarnation = 0;
     uint64_t last_batch = 0;
@@ -292,6 +325,8 @@ class Host final : public replica::Environment {
   void note_trial();
   void watch_deploy();
   void watch_oath();  // in host_seats.cc
+  void start_loading(const std::optional<store::LoadPlan>& plan);
+  void on_loaded();
   void end_copier();
   void start_copier(Copier::Role role, uint64_t epoch);
   Time next_due(Lane lane) const;
@@ -304,8 +339,6 @@ class Host final : public replica::Environment {
   void note_sent(const replica::Message& message);
   Term term() const { return follows() ? process_->link->backups_term : process_->term; }
   void send_parcel(Lane lane, Parcel parcel);
-  // Gives a way to hand the node an event, which does nothing once the process has ended.
-  std::function<void(Scheduler::Action)> mailbox();
   void connect_to(Host& other, uint64_t hang_ups);
   void take_call(const std::shared_ptr<Link>& link);
 
@@ -315,6 +348,7 @@ class Host final : public replica::Environment {
   Scheduler::Alarm& alarm_;
   Scheduler::Alarm& guest_alarm_;
   Disk disk_{world_, *this};
+  Keeping keeping_{world_, *this};
   Duration clock_offset_{};
   double clock_rate_ = 1;
   replica::WallClock wall_;

@@ -14,7 +14,7 @@ void Host::start_guest() {
   world_.oracle->before_discarding_state(*this);
   end_feed();
   process_->copier.reset();
-  process_->journal.reset();
+  process_->journals.reset();
   process_->tracker.reset();
   process_->guest.emplace(world_, *this);
   process_->has_state = process_->is_unchecked = process_->guest_killed = false;
@@ -197,8 +197,6 @@ void Host::hang_up() {
   ++process.hang_ups;
   end_feed();
   end_copier();
-  if (process.tracker && !process.expects_warm_joiner && !settings_.stores)
-    process.tracker->stop_tracking();
   process.link_down = process.control_has_ended = process.is_fed = false;
   if (auto link = std::exchange(process.link, nullptr)) act([this, link] { link->close(index_); });
 }
@@ -288,7 +286,7 @@ Tracker& Host::tracker() {
   Process& process = *process_;
   if (process.tracker) return *process.tracker;
   Tracker& made = process.tracker.emplace(world_, *process.guest);
-  if (settings_.stores) made.set_sink(&process.journal.emplace(disk_.store(), made.image().shadow));
+  process.journals.emplace(keeping_.real(), made);
   return made;
 }
 
@@ -350,7 +348,7 @@ void Host::prepare_cut() {
 void Host::capture_image(uint64_t checkpoint) {
   world_.require(process_->cut_told_of_backup, "contract: a guest was not told of its backup");
   process_->copier->capture(checkpoint);
-  disk_.note_image(process_->guest->memory());
+  keeping_.note_image(process_->guest->memory());
   world_.reached(Step::kCapturing, *this);
 }
 
@@ -372,7 +370,7 @@ void Host::set_twin_rests(bool rests) {
 
 void Host::install_image() {
   process_->copier->install();
-  disk_.note_image(process_->tracker->shadow());
+  keeping_.note_image(process_->tracker->shadow());
   process_->is_unchecked = !process_->has_state;
   process_->has_state = true;
   world_.reached(Step::kInstalling, *this);
@@ -380,16 +378,9 @@ void Host::install_image() {
 
 void Host::keep_image_aside() {
   process_->copier->keep_aside();
-  disk_.note_image(process_->tracker->shadow());
+  keeping_.note_image(process_->tracker->shadow());
   world_.count("checkpoints kept aside for the disk");
   world_.reached(Step::kInstalling, *this);
-}
-
-void Host::expect_warm_joiner(bool expects) {
-  Process& process = *process_;
-  process.expects_warm_joiner = expects;
-  if (!expects && process.tracker && !process.copier && !settings_.stores)
-    process.tracker->stop_tracking();
 }
 
 void Host::reverse_image(uint64_t epoch) {
@@ -444,15 +435,39 @@ void Host::keep_saving_image() {
 
 void Host::save_image() {
   process_->copier->save();
-  disk_.note_image(process_->guest->memory());
+  keeping_.note_image(process_->guest->memory());
   world_.reached(Step::kCapturing, *this);
 }
 
-void Host::load_image() {
+void Host::start_loading(const std::optional<store::LoadPlan>& plan) {
   end_copier();
   Tracker& made = tracker();
-  process_->copier.emplace(world_, *process_->guest, made, disk_.store(), *process_->journal);
+  process_->has_state = false;
+  process_->plan = plan;
+  process_->planned_image.reset();
+  process_->copier.emplace(world_, *process_->guest, made, *process_->journals, plan);
+  if (plan) {
+    Keeping& keeper =
+        world_.hosts.at(plan->tail_keeper.value_or(plan->base_keeper).at(0) - 'a')->keeping();
+    if (keeper.holding().last() == plan->holding.last()) process_->planned_image = keeper.image();
+  }
   world_.reached(Step::kLoading, *this);
+}
+
+void Host::on_loaded() {
+  Process& process = *process_;
+  const Bytes live = process.tracker->image().live;
+  if (!process.plan) disk_.check_loaded(live);
+  if (process.planned_image) {
+    world_.require(std::memcmp(live.data(), process.planned_image.get(), live.size()) == 0,
+                   "P8: {} loaded something else than the keeper's last commit", name());
+    constexpr std::array kBases{"disk", "shadow", "keeper's whole log"};
+    world_.count(fmt::format("loads from a {}{}",
+                             kBases.at(static_cast<size_t>(process.plan.value().base)),
+                             process.plan->tail_keeper ? " and a tail" : ""));
+  }
+  process.has_state = true;
+  process.term = world_.oracle->begin_term();
 }
 
 void Host::ask_arbiter(const replica::ArbiterRequest& request) {
