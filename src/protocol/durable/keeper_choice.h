@@ -24,8 +24,9 @@ class KeeperChoice {
   bool is_on() const { return !name_.empty(); }
   // It takes commits, or has yet to say.
   bool stands_in() const { return is_on() && is_heard_ && !is_troubled(); }
-  // The last commit of the record's epoch that it has synced, or 0.
-  uint64_t kept() const { return kept_; }
+  // The last commit of the record's epoch that it has synced, or 0. It counts only once the record
+  // says that the seat keeps, since that is what makes a cold start wait for it.
+  uint64_t kept() const { return is_named_ ? kept_ : 0; }
   const store::KeptStatus& status() const { return status_; }
   bool wants_checkpoint() const { return is_on() && (lacks_cut_ || status_.wants_checkpoint); }
 
@@ -33,11 +34,13 @@ class KeeperChoice {
   bool is_troubled() const { return status_.state > store::KeptStatus::State::kKeeping; }
   void watch(uint64_t last_cut);
   bool stands_still() const;
-  void start(const OtherSeat& seat, const store::Term& term, uint64_t last_cut);
+  void start(const OtherSeat& seat, const Record& record, uint64_t last_cut);
 
   KeeperPort& port_;
   const Clocks& clocks_;
   std::string name_;
+  uint64_t seat_id_ = 0;
+  bool is_named_ = false;
   store::Term term_;
   store::KeptStatus status_;
   uint64_t kept_ = 0;

@@ -15,7 +15,7 @@ Backup::Backup(Replica& replica)
     : Role(replica),
       guest_(*replica.guest),
       epoch_(replica.session->record().epoch),
-      term_(term_of(replica.session->record())),
+      term_(replica.session->record().term()),
       primary_(replica.session->record().primary),
       comparator_(replica.inherited_link ? *replica.comparator
                                          : replica.comparator.emplace(
@@ -424,7 +424,7 @@ void Backup::seal_log() {
 void Backup::keep_disk() {
   if (stance_ != Stance::kPromoted) seal_log();
   if (!has_clearance_) return;  // after a switchover, the primary must be the first to speak
-  const Saved saved = durability_.follow(term_);
+  const Saved saved = durability_.follow(term_, enrolled());
   replica_.seats.note_cleared(durability_.cleared());
   replica_.outflow.gate().open_through(durability_.safe_through());
   if (std::exchange(reported_saved_, saved) != saved) send(saved);

@@ -3,6 +3,7 @@
 // holds. It finds itself a backup, and drops one that fails.
 #pragma once
 
+#include "protocol/datapath/answer_waits.h"
 #include "protocol/datapath/checkpointer.h"
 #include "protocol/datapath/hold_timer.h"
 #include "protocol/datapath/replication_stream.h"
@@ -224,6 +225,7 @@ class Primary : public Role {
   Checkpointer::Counts counts_;
   Histogram backup_lag_;
   HoldTimer hold_timer_;
+  AnswerWaits answer_waits_;
   std::optional<TakeoverWatch> takeover_;
   uint64_t answers_ = 0;  // see Readings
   wire::Tuple answered_;
