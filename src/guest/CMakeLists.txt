@@ -17,7 +17,7 @@ add_library(abreast-guest SHARED
   core/fingerprint.cc core/heap.cc core/identity.cc
   core/image.cc core/kernel.cc core/machine.cc core/processor.cc core/protection.cc core/refusals.cc
   core/gauges.cc core/log_output.cc core/resource_limits.cc core/timer.cc core/tracking.cc
-  core/memory_use.cc core/scavenger.cc core/setbacks.cc core/window.cc
+  core/memory_use.cc core/scavenger.cc core/setbacks.cc core/surroundings.cc core/window.cc
   threads/dispatcher.cc threads/futex.cc threads/long_call.cc threads/mutex_waits.cc threads/interest.cc threads/scheduler.cc
   threads/leases.cc calls/local.cc tcp/lease.cc
   threads/phase.cc threads/signal_queue.cc threads/thread.cc threads/turns.cc threads/watchdog.cc

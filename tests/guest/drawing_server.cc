@@ -3,11 +3,13 @@
 //   read F  answers with the first word of that file
 //   last    answers as before
 // With an argument it serves nobody, but calls act() once in each batch.
+#include <arpa/inet.h>
 #include <sys/mman.h>
 #include <x86intrin.h>
 
 #include <array>
 #include <cstdio>
+#include <cstring>
 #include <fstream>
 
 #include "serving.h"
@@ -35,7 +37,22 @@ std::string first_word(const std::string& path) {
   return word;
 }
 
+void dial() {
+  const sockaddr_in issuer{AF_INET, htons(8583), {inet_addr("198.19.0.1")}};
+  const int fd = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
+  ABREAST_CHECK(connect(fd, reinterpret_cast<const sockaddr*>(&issuer), sizeof issuer) != 0);
+  std::printf("%s ", strerrorname_np(errno));
+}
+
+// For a fifth of a second or more, on any processor.
+void compute() {
+  uint64_t value = 3;
+  for (int left = 400'000'000; left > 0; --left) asm volatile("imul %0, %0" : "+r"(value));
+}
+
 void act(const std::string& action) {
+  if (action == "dial") return dial(), void(std::fflush(stdout));
+  if (action == "compute") compute();
   if (action == "read") first_word("/etc/passwd");
   if (action == "map")
     ABREAST_CHECK(mmap(nullptr, 1, PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED);

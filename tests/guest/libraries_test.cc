@@ -111,8 +111,11 @@ class UnseenInput : public WithPlugins {
     driver.run();
     driver.skip(2ms);
     driver.run();
+    draws_ = driver.draws().size();
     return driver.repeats();
   }
+
+  size_t draws_ = 0;
 };
 
 TEST_F(UnseenInput, IsSuspectedOfCodeThatAsksForItsProcessorByLsl) {  // bug 346
@@ -123,6 +126,7 @@ TEST_F(UnseenInput, IsSuspectedOfCodeThatAsksForItsProcessorByLsl) {  // bug 346
 TEST_F(UnseenInput, AndOfAnyCodeWhereThePageOfTimesIsSealed) {
   if (syscall(kMseal, 0, 0, 0) != 0) GTEST_SKIP() << "This kernel seals nothing.";
   EXPECT_EQ(repeats_with("libsealing_plugin.so"), wire::Repeats::kAsFarAsSeen);
+  EXPECT_EQ(draws_, 7) << "It must still replay what another kernel has logged.";
 }
 
 TEST_F(UnseenInput, AndOfCodeThatAsksByCpuidWhereThatCannotBeTrapped) {

@@ -9,6 +9,7 @@
 #include "guest/core/cores.h"
 #include "guest/core/image.h"
 #include "guest/core/machine.h"
+#include "guest/core/surroundings.h"
 
 // Of libgcc, which has no header for it. It finds a function by the tables for unwinding.
 struct UnwindBases {
@@ -88,19 +89,16 @@ bool protect_kernels_times(int protection) {
   return kernel(SYS_mprotect, own().kernels_times, own().kernels_times_bytes, protection) == 0;
 }
 
-// A fault is slower than its instruction, so nothing is trapped where that can't be of use.
+// The same instructions trap on every machine, whatever else it can't see. A replay that trapped
+// others than the logged run did would take the draws for the wrong ones.
 void set_traps() {
-  if (control().chance_sites.is_wanted == 0 || repeats() == wire::Repeats::kNever) return;
+  if (control().chance_sites.is_wanted == 0 || cores::are_several()) return;
   own().traps_counter = true;
   set_counter(PR_TSC_SIGSEGV);
   own().has_read_all_code &= protect_kernels_times(PROT_NONE);
   const auto sites = std::span(control().chance_sites.sites).first(control().chance_sites.count);
   own().has_read_all_code &=
       std::ranges::count(sites, Verdict::kUnknown, &ChanceSites::Site::verdict) == 0;
-  if (repeats() != wire::Repeats::kExactly) {
-    own().has_read_all_code = false;
-    return;
-  }
   for (const ChanceSites::Site& site : sites) {
     if (site.verdict == Verdict::kDraws)
       replace(reinterpret_cast<uint8_t*>(site.address)[1], kTrappedRandom);
@@ -163,15 +161,20 @@ void note_unrepeatable() { own().is_unrepeatable = true; }
 
 void begin_batch() {
   State& state = own();
-  state.is_unrepeatable = false;
+  state.is_replay = state.is_unrepeatable = false;
   state.given = state.drawn = 0;
   if (!std::exchange(state.has_set_traps, true)) set_traps();
 }
 
 void give(uint64_t draw) {
   State& state = own();
+  note_replay();
   if (state.given < state.draws.size()) state.draws[state.given++] = draw;
 }
+
+void note_replay() { own().is_replay = true; }
+
+bool is_replay() { return own().is_replay; }
 
 wire::Repeats repeats() {
   if (own().is_unrepeatable || own().reads_kernels_times) return wire::Repeats::kNever;

@@ -22,6 +22,7 @@ struct State {
   size_t kernels_times_bytes;
   bool reads_kernels_times;
   // The rest is of the present batch.
+  bool is_replay;
   bool is_unrepeatable;
   size_t given;
   size_t drawn;
@@ -38,7 +39,10 @@ void note_unrepeatable();
 // Before the batch's orders. The first call replaces the instructions, and must precede any other
 // change to the server's code.
 void begin_batch();
+// Either says that the batch comes from the log.
 void give(uint64_t draw);
+void note_replay();
+bool is_replay();
 // As in wire::Consumed.
 wire::Repeats repeats();
 Bytes draws();

@@ -74,6 +74,7 @@ void stay_parked() {
   control().file_check = FileCheck::kOver;  // one that came with the resume is not for a later park
   ++machine().resumes_seen;
   machine().parked = false;
+  machine().has_taken_surroundings = false;
   look_for_gs_base();
 }
 
@@ -153,14 +154,6 @@ void park(void (*check_files)()) {
   machine().check_files = check_files;
   call_on_machine_stack(stay_parked);
   report_features();
-}
-
-uint32_t injected_below(uint32_t bound, Inject level) {
-  if (!injecting(level)) return 0;
-  // The top half of a 64-bit linear congruential generator is random enough to disturb timing.
-  uint64_t& state = machine().injection_state;
-  state = state * 6364136223846793005 + 1442695040888963407;
-  return (state >> 32) * bound >> 32;
 }
 
 }  // namespace abreast::guest

@@ -129,6 +129,7 @@ struct Machine {
   uint32_t resumes_seen;
   void (*check_files)();  // see park()
   void (*answer_twin)();
+  bool has_taken_surroundings;  // since it last parked
   uint64_t injection_state;
   chance::State chance;
   int64_t started_at_ns;  // by the real clock
@@ -203,10 +204,5 @@ void wake_host();
 // Sends Parked and waits to be resumed. By then the image, and so the caller, may be the twin's.
 // Meanwhile the host may ask for `check_files`, and then leaves the image alone until that is done.
 void park(void (*check_files)());
-
-// Nondeterminism on purpose. Below `level` these give 0 and false.
-uint32_t injected_below(uint32_t bound, Inject level = Inject::kStack);
-inline bool injected_one_in(uint32_t count) { return injected_below(count) == count - 1; }
-inline bool injecting(Inject level) { return control().inject >= level; }
 
 }  // namespace abreast::guest

@@ -6,6 +6,7 @@
 
 #include "guest/core/gauges.h"
 #include "guest/core/machine.h"
+#include "guest/core/surroundings.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/waiting.h"
 #include "guest/signals/signals.h"

@@ -2,6 +2,7 @@
 
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
+#include "guest/core/surroundings.h"
 
 namespace abreast::guest {
 
@@ -76,8 +77,7 @@ long refuse_own_port(const char* call, uint16_t port) {
 
 long check_destination(const char* call, const Endpoint& destination) {
   if (is_ipv6(destination.address)) return refuse(call, "a guest has only IPv4", ENETUNREACH);
-  auto allowed = std::span(control().destinations).first(control().destination_count);
-  if (!wire::is_among(allowed, destination.address, destination.port)) {
+  if (!wire::is_among(surroundings().allowed(), destination.address, destination.port)) {
     const uint64_t packed = wire::Tuple{destination.address, destination.port}.packed();
     auto& slots = control().refused_destinations;
     auto* slot =

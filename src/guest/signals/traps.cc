@@ -99,7 +99,9 @@ void on_tick(int signal, siginfo_t* details, void* context) {
   // A parked guest uses processor time too, and patience_ticks() would touch its image.
   if (machine().parked) return;
   state.ticks = state.ticks + 1;
-  if (state.ticks < patience_ticks()) return;
+  // No logged batch was preempted, so only a replay that has gone astray needs to be.
+  constexpr uint32_t kSlowestReplay = 100;  // times the logged run's time
+  if (state.ticks / (chance::is_replay() ? kSlowestReplay : 1) < patience_ticks()) return;
   state.wants_turn = true;
   enter_runtime_if_possible(context);
 }

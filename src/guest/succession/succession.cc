@@ -144,6 +144,8 @@ void obey(const wire::Order& order) {
       return send_from_manager(order.signal);
     case wire::Order::kDraw:
       return chance::give(order.value);
+    case wire::Order::kReplay:
+      return chance::note_replay();
     case wire::Order::kEndServer:
       if (server_phase == ServerPhase::kEnding || server_has_ended()) return;
       server_phase = ServerPhase::kEnding;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "guest/core/machine.h"
+#include "guest/core/surroundings.h"
 #include "guest/tcp/transmit.h"
 
 namespace abreast::guest::tcp {

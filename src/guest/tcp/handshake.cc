@@ -1,6 +1,7 @@
 #include "guest/tcp/handshake.h"
 
 #include "guest/core/machine.h"
+#include "guest/core/surroundings.h"
 #include "guest/tcp/transmit.h"
 #include "protocol/wire/ipv4.h"
 
@@ -50,7 +51,7 @@ void take_syn(Connection& connection, const Segment& syn) {
 }  // namespace
 
 uint16_t own_mss() {
-  return std::min<size_t>(kMostMss, control().mtu_bytes - wire::kIpHeaderBytes - kTcpHeaderBytes);
+  return std::min<size_t>(kMostMss, surroundings().mtu_bytes - wire::kIpHeaderBytes - kTcpHeaderBytes);
 }
 
 void answer_syn(Connection& connection, const Segment& syn) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "guest/core/machine.h"
+#include "guest/core/surroundings.h"
 #include "guest/tcp/handshake.h"
 #include "guest/tcp/stack.h"
 #include "guest/threads/scheduler.h"

@@ -1,6 +1,7 @@
 #include "guest/tcp/timers.h"
 
 #include "guest/core/machine.h"
+#include "guest/core/surroundings.h"
 #include "guest/tcp/round_trip.h"
 #include "guest/tcp/stack.h"
 #include "guest/tcp/transmit.h"

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "guest/core/machine.h"
+#include "guest/core/surroundings.h"
 #include "guest/tcp/round_trip.h"
 #include "guest/tcp/stack.h"
 

@@ -8,6 +8,7 @@
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
 #include "guest/core/setbacks.h"
+#include "guest/core/surroundings.h"
 #include "guest/core/timer.h"
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/leases.h"
@@ -106,6 +107,9 @@ void take_batch() {
   if (time && set_time_of_day(*time)) hooks.after_clock_step();
   leases::publish_clocks();
   while (auto order = header.take<wire::Order>()) hooks.obey(*order);
+  if (!chance::is_replay() && !std::exchange(machine().has_taken_surroundings, true))
+    take_machines_surroundings();
+  begin_injecting(batch.number);
   renew_entropy(batch.stamp_ns, (batch.flags & wire::Batch::kResend) != 0);
   if ((batch.flags & (wire::Batch::kResend | wire::Batch::kSwitchedOver)) != 0)
     seen_takeovers = {seen_takeovers.count + 1, time_of_day_ns()};
@@ -181,6 +185,7 @@ void start_scheduler(const BatchHooks& given) {
   // Only a guest that starts empty gets here. One that was overwritten wakes in finish_batch().
   seed_entropy(control().secret);
   control().secret = {};
+  take_machines_surroundings();
   hooks.start();
   take_batch();
 }

@@ -4,6 +4,7 @@
 
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
+#include "guest/core/surroundings.h"
 #include "guest/threads/dispatcher.h"
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/leases.h"

@@ -9,7 +9,10 @@ namespace abreast::launch {
 
 // A change that only lets the interface grow adds the previous release's here: see
 // docs/compatibility.md.
-std::set<std::string> hosted_interfaces() { return {GUEST_INTERFACE, kNarrowSackInterface}; }
+std::set<std::string> hosted_interfaces() {
+  return {GUEST_INTERFACE, "42e170930c9c85f538d5d3a6858f8b44fb8cc5321271583ad757923a244b2aa6",
+          kNarrowSackInterface};
+}
 
 Bytes widen_sack(Bytes record, Buffer& room) {
   struct NarrowOutPacket {

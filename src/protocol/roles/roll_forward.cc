@@ -94,6 +94,10 @@ void RollForward::feed(const LogEntry& entry) {
   batch_.assign(reader.record().begin(), reader.record().end());
   for (Reader draws(entry.draws); const auto value = draws.take<uint64_t>(); ++header.order_count)
     append(batch_, bytes_of(wire::Order{.kind = wire::Order::kDraw, .value = *value}));
+  if (header.order_count == 0) {
+    append(batch_, bytes_of(wire::Order{.kind = wire::Order::kReplay}));
+    header.order_count = 1;
+  }
   append(batch_, entry.input.subspan(reader.record().size()));
   copy_bytes(bytes_of(header), batch_.data());
   fed_stamp_ns_ = header.stamp_ns;

@@ -67,6 +67,7 @@ struct Order {
     kSignal,
     kEndServer,  // by SIGTERM, for a deploy: see ServerPhase
     kDraw,       // in a replay: the next of the values that followed this batch's Consumed
+    kReplay,     // the batch is a replay's. A kDraw says so too, and may leave no room for this
   };
 
   uint8_t limit = 0;
