@@ -12,6 +12,7 @@ abreast_library(net
     etcd/etcd_messages.cc
     etcd/etcd_worker.cc
     etcd/http_client.cc
+    etcd/name_book.cc
     link/framing.cc
     link/idle_watch.cc
     link/link_broker.cc

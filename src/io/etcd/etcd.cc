@@ -8,6 +8,7 @@ namespace {
 
 constexpr long kSuccess = 200;
 constexpr long kUnauthorized = 401;
+constexpr long kNotFound = 404;
 constexpr long kBadGateway = 502;
 
 // etcd checks passwords with bcrypt, which is slow on purpose.
@@ -82,7 +83,15 @@ void Etcd::take_up(const EtcdAccess& access) {
   if (!login_ || !earlier || login_->body != earlier->body) token_.reset();
 }
 
+void Etcd::await_names() {
+  std::vector<std::string> urls;
+  urls.reserve(members_.size());
+  for (const auto& member : members_) urls.push_back(member->url);
+  http_.await_names(urls);
+}
+
 Etcd::Reply Etcd::execute(Request request) {
+  await_names();
   start(0, std::move(request));
   while (true) {
     for (auto& [id, reply] : wait()) {
@@ -92,6 +101,7 @@ Etcd::Reply Etcd::execute(Request request) {
 }
 
 void Etcd::start_recalls(const std::string& key) {
+  await_names();
   for (size_t member = 0; member < members_.size(); ++member)
     start(1 + member, {.key = key, .kind = Request::Kind::kRecall, .member = member});
 }
@@ -424,6 +434,11 @@ void Etcd::ask(CallPosition call) {
 
 void Etcd::fail(CallPosition call, const HttpClient::Response& response) {
   if (response.status == 0) return finish(call, {.error = response.error});
+  if (response.status == kNotFound) {
+    return finish(call, {.error = "it has no JSON gateway (HTTP 404). Give etcd "
+                                  "--enable-grpc-gateway=true, which is off by default if it reads "
+                                  "a --config-file"});
+  }
   finish(call,
          {.error = decode_error(response.body) + " (HTTP " + std::to_string(response.status) + ")",
           .is_complaint = is_members_complaint(response.body),

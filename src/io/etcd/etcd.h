@@ -105,6 +105,7 @@ class Etcd {
   void look_for_unnamed_members(const EtcdRoll& roll);
   void inspect(CallPosition call);
   void ping(CallPosition call);
+  void await_names();
   void start_recalls(const std::string& key);
   std::shared_ptr<Member> choose_member();
   bool is_of_most_members(const std::string& cluster) const;

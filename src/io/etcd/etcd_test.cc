@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
 #include <set>
 #include <thread>
 
@@ -361,6 +362,43 @@ TEST_F(Arbiter, AProxysErrorDoesNotShowThatAMemberIsUp) {
   const EtcdReply reply = eventually([&] { return worker.poll(); })->second;
   EXPECT_THAT(reply.error, HasSubstr("502"));
   EXPECT_FALSE(reply.is_complaint);
+}
+
+TEST_F(Arbiter, SaysSoIfItsGatewayIsOff) {  // bug 1214
+  Descriptor listener = listen_on({kLoopback, 2600});
+  EtcdWorker worker({.endpoints = {"http://127.0.0.1:2600"}}, kPatient, nullptr);
+  worker.submit(1, {"pair", Kind::kRecall});
+  Descriptor member = accept_from(listener);
+  eventually([&] { return !drain(member).empty(); });
+  const std::string_view answer = "HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n";
+  send(member.get(), answer.data(), answer.size(), MSG_NOSIGNAL);
+  EXPECT_THAT(eventually([&] { return worker.poll(); })->second.error,
+              HasSubstr("--enable-grpc-gateway"));
+}
+
+TEST_F(Arbiter, ALookUpOutlivesTheRequestThatBeganIt) {  // bug 1205
+  TestEtcd member;
+  await_member(member);
+  std::promise<void> name_server;
+  const auto names = std::make_shared<NameBook>(
+      [answers = name_server.get_future().share()](const std::string& host) {
+        answers.wait();
+        return host == "etcd.test" ? "127.0.0.1" : "";
+      });
+  HttpClient client(kPatient, names);
+  auto ask = [&](const std::string& host, Duration timeout) {
+    const std::string url = "http://" + host + member.url().substr(member.url().rfind(':'));
+    std::optional<HttpClient::Response> response;
+    client.start({.url = url + "/v3/maintenance/status", .body = "{}", .timeout = timeout},
+                 [&](const HttpClient::Response& given) { response = given; });
+    while (!response) client.advance();
+    return *response;
+  };
+  EXPECT_EQ(ask("etcd.test", 20ms).error, "etcd.test is still being looked up");
+  name_server.set_value();
+  eventually([&] { return !names->find("etcd.test").addresses.empty(); });
+  EXPECT_EQ(ask("etcd.test", kPatient).status, 200);
+  EXPECT_EQ(ask("other.test", kPatient).error, "other.test has no address");
 }
 
 TEST_F(Arbiter, AsksForAMembersMetricsCompressed) {

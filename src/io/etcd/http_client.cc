@@ -1,5 +1,6 @@
 #include "io/etcd/http_client.h"
 
+#include <arpa/inet.h>
 #include <curl/curl.h>
 #include <sys/socket.h>
 
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kMaxResponseBytes = 16 << 20;  // a fleet's listing takes 2 KiB a pair
 constexpr long kMaxIdleConnections = 16;
 constexpr int kLongestSleepMs = 60'000;  // libcurl shortens it to its next deadline
+constexpr int kLookForAddressEveryMs = 2;
+constexpr Duration kLongestLookUp = 12s;  // two name servers of three are down
 
 long whole_milliseconds(Duration duration) {
   return std::chrono::ceil<std::chrono::milliseconds>(duration).count();
@@ -43,8 +46,26 @@ void set_transport(CURL* easy) {
   curl_easy_setopt(easy, CURLOPT_PROXY, "");
   curl_easy_setopt(easy, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(easy, CURLOPT_OPENSOCKETFUNCTION, open_private_socket);
-  // Otherwise a timeout waits for a name server that doesn't answer.
-  curl_easy_setopt(easy, CURLOPT_QUICK_EXIT, 1L);
+}
+
+struct NamedHost {
+  std::string name;  // empty if it needs no look-up
+  std::string port;
+};
+
+NamedHost host_in(const std::string& url) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
+  if (curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0) != CURLUE_OK) return {};
+  auto part = [&](CURLUPart which) {
+    char* text = nullptr;
+    curl_url_get(parsed.get(), which, &text, CURLU_DEFAULT_PORT);
+    const std::unique_ptr<char, decltype(&curl_free)> owner(text, curl_free);
+    return std::string(text != nullptr ? text : "");
+  };
+  const std::string host = part(CURLUPART_HOST);
+  in_addr unused{};
+  if (host.starts_with('[') || inet_pton(AF_INET, host.c_str(), &unused) == 1) return {};
+  return {host, part(CURLUPART_PORT)};
 }
 
 }  // namespace
@@ -53,6 +74,7 @@ struct HttpClient::Transfer {
   ~Transfer() {
     curl_easy_cleanup(easy);
     curl_slist_free_all(headers);
+    curl_slist_free_all(addresses);
   }
 
   void conclude(CURLcode result) {
@@ -68,13 +90,18 @@ struct HttpClient::Transfer {
 
   CURL* easy = curl_easy_init();
   curl_slist* headers = curl_slist_append(nullptr, "Expect:");
+  curl_slist* addresses = nullptr;
+  NamedHost host;
+  Time connects_by;
+  Time ends_by;
   bool already_sent = false;
   char detail[CURL_ERROR_SIZE] = "";
   Response response;
   Callback done;
 };
 
-HttpClient::HttpClient(Duration connect_timeout) : connect_timeout_(connect_timeout) {
+HttpClient::HttpClient(Duration connect_timeout, std::shared_ptr<NameBook> names)
+    : connect_timeout_(connect_timeout), names_(std::move(names)) {
   static const CURLcode initialised = curl_global_init(CURL_GLOBAL_DEFAULT);
   multi_ = curl_multi_init();
   ABREAST_CHECK(initialised == CURLE_OK && multi_ != nullptr);
@@ -117,8 +144,6 @@ void HttpClient::start(const Post& post, Callback done) {
   curl_easy_setopt(easy, CURLOPT_HTTPHEADER, transfer->headers);
   curl_easy_setopt(easy, CURLOPT_COPYPOSTFIELDS, post.body.c_str());
   if (post.wants_compression) curl_easy_setopt(easy, CURLOPT_ACCEPT_ENCODING, "gzip");
-  curl_easy_setopt(easy, CURLOPT_TIMEOUT_MS, whole_milliseconds(post.timeout));
-  curl_easy_setopt(easy, CURLOPT_CONNECTTIMEOUT_MS, whole_milliseconds(connect_timeout_));
   curl_easy_setopt(easy, CURLOPT_ERRORBUFFER, transfer->detail);
   curl_easy_setopt(easy, CURLOPT_WRITEFUNCTION, keep_body);
   curl_easy_setopt(easy, CURLOPT_WRITEDATA, &transfer->response.body);
@@ -126,14 +151,59 @@ void HttpClient::start(const Post& post, Callback done) {
     curl_easy_setopt(easy, CURLOPT_PREREQDATA, &transfer->already_sent);
     ABREAST_CHECK(curl_easy_setopt(easy, CURLOPT_PREREQFUNCTION, allow_only_once) == CURLE_OK);
   }
+  transfer->host = host_in(post.url);
+  transfer->connects_by = Clock::now() + std::min(connect_timeout_, post.timeout);
+  transfer->ends_by = Clock::now() + post.timeout;
+  if (transfer->host.name.empty()) return begin(std::move(transfer), "");
+  waiting_.push_back(std::move(transfer));
+}
+
+void HttpClient::await_names(const std::vector<std::string>& urls) {
+  std::vector<std::string> hosts;
+  for (const std::string& url : urls) {
+    if (NamedHost host = host_in(url); !host.name.empty()) hosts.push_back(std::move(host.name));
+  }
+  for (const std::string& host : hosts) names_->find(host);
+  const Time deadline = Clock::now() + kLongestLookUp;
+  for (const std::string& host : hosts) names_->await(host, deadline);
+}
+
+bool HttpClient::advance_waiting() {
+  bool any_ended = false;
+  for (std::unique_ptr<Transfer>& transfer : std::exchange(waiting_, {})) {
+    const NameBook::Entry entry = names_->find(transfer->host.name);
+    const bool has_time = Clock::now() < transfer->connects_by;
+    if (has_time && !entry.addresses.empty()) {
+      begin(std::move(transfer), entry.addresses);
+    } else if (has_time && entry.is_looking) {
+      waiting_.push_back(std::move(transfer));
+    } else {
+      any_ended = true;
+      transfer->done({.error = transfer->host.name + (entry.is_looking ? " is still being looked up"
+                                                                       : " has no address")});
+    }
+  }
+  return any_ended;
+}
+
+void HttpClient::begin(std::unique_ptr<Transfer> transfer, const std::string& addresses) {
+  CURL* easy = transfer->easy;
+  if (!addresses.empty()) {
+    const std::string entry = transfer->host.name + ':' + transfer->host.port + ':' + addresses;
+    transfer->addresses = curl_slist_append(nullptr, entry.c_str());
+    curl_easy_setopt(easy, CURLOPT_RESOLVE, transfer->addresses);
+  }
+  auto left_until = [](Time end) { return std::max(whole_milliseconds(end - Clock::now()), 1L); };
+  curl_easy_setopt(easy, CURLOPT_TIMEOUT_MS, left_until(transfer->ends_by));
+  curl_easy_setopt(easy, CURLOPT_CONNECTTIMEOUT_MS, left_until(transfer->connects_by));
   ABREAST_CHECK(curl_multi_add_handle(multi_, easy) == CURLM_OK);
   transfers_.emplace(easy, std::move(transfer));
 }
 
 void HttpClient::advance() {
   int unused = 0;
+  bool any_ended = advance_waiting();
   curl_multi_perform(multi_, &unused);
-  bool any_ended = false;
   while (const CURLMsg* message = curl_multi_info_read(multi_, &unused)) {
     CURLcode result = message->data.result;
     auto ended = transfers_.extract(message->easy_handle);
@@ -141,7 +211,9 @@ void HttpClient::advance() {
     ended.mapped()->conclude(result);
     any_ended = true;
   }
-  if (!any_ended) curl_multi_poll(multi_, nullptr, 0, kLongestSleepMs, nullptr);
+  if (any_ended) return;
+  curl_multi_poll(multi_, nullptr, 0, waiting_.empty() ? kLongestSleepMs : kLookForAddressEveryMs,
+                  nullptr);
 }
 
 void HttpClient::interrupt() { curl_multi_wakeup(multi_); }
