@@ -13,6 +13,7 @@ namespace {
 
 struct Mount {
   MountId parent = 0;
+  uint32_t device = 0;  // its minor number
   std::string place;
   bool is_volume = false;
 };
@@ -26,6 +27,7 @@ std::map<MountId, Mount> read_table() {
   Mount mount;
   for (std::string device, root, rest;
        std::getline(file >> id >> mount.parent >> device >> root >> mount.place, rest);) {
+    mount.device = std::stoul(device.substr(device.find(':') + 1));
     mount.is_volume = rest.find(volumes_type) != std::string::npos;
     table[id] = mount;
   }
@@ -55,9 +57,10 @@ Descriptor open_covered_folders() {
                              std::string("open ") + kCoveredFolders));
 }
 
-// The mark is a lock on one byte of that folder.
+// The mark is a lock on one byte of that folder. It goes by the device, since a mount has another
+// ID in each namespace.
 struct flock mark_of(MountId id, short type) {
-  return {.l_type = type, .l_start = static_cast<off_t>(id), .l_len = 1};
+  return {.l_type = type, .l_start = read_table()[id].device, .l_len = 1};
 }
 
 }  // namespace
