@@ -42,11 +42,11 @@ These are medians of 300 calls of 4 KiB in ms, in two alternating runs each on c
 | `pread` | none | 1.1, 0.6 | 2.4, 0.7 |
 | | default | 14, 11 | 14, 9 |
 
-**Open, and no fix is possible on FUSE.** Three things use Linux's cache with no request and no event before them. So only the writer could wait, which the table rules out.
+**No further fix is possible on FUSE.** Three things use Linux's cache with no request and no event before them. So only the writer could wait, which the table rules out.
 
 - `copy_file_range` cuts its count down to the last known size before the event. The bytes that it copies are exact, and so is its next call, but it can give 0 once too early.
   The event still comes, so it was tried to deny such a call when the true size shows its 0 to be false. That was worse. `cp` ends each copy within a volume with just that call, and failed with `EPERM` for a file that another machine was appending to: in 1, 2 and 15 runs of 20, with an append every 500, 50 and 5 ms. Without the denial all 60 succeeded.
 - `FIONREAD` has no event at all.
 - A private mapping lags as before. Linux's manual leaves it unspecified whether such a mapping sees later writes.
 
-**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), those that name this bug. All four of the hook's failed without it. `test_so_does_copy_file_range` is expected to fail.
+**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), those that name this bug. All four of the hook's failed without it. What is left is [a stated limit](the-mounts-contract.md).

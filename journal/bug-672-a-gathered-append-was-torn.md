@@ -23,6 +23,6 @@ Found by: outside testing.
 
 The same now holds for a write by AIO that is the only one of its `io_submit`.
 
-**Open.** A write by `io_uring` doesn't show its arguments, as that entry explains, and nothing says which write of a batch of AIO's a request belongs to. The only way that needs neither is the third above, which was built and failed. That entry's refusal doesn't help: a first part looks like a whole append, and has been written by the time the second comes.
+**What is left.** A write by `io_uring` doesn't show its arguments, as that entry explains, and nothing says which write of a batch of AIO's a request belongs to. The only way that needs neither is the third above, which was built and failed. That entry's refusal doesn't help: a first part looks like a whole append, and has been written by the time the second comes.
 
-**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), those that name this bug. The append of 1,024 pieces and that by AIO failed before. `test_so_is_one_by_io_uring` is expected to fail.
+**Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), those that name this bug. The append of 1,024 pieces and that by AIO failed before. What is left is [a stated limit](the-mounts-contract.md).

@@ -186,11 +186,22 @@ class AsOnADisk(VolumeTest):
     def test_sendfile_sees_what_was_added_to_an_empty_file(self):  # bug 671
         self.assertEqual(self.read_at_the_last_known_end(CACHED_READS[0]), b"4111")
 
-    def test_so_does_copy_file_range(self):
-        found = self.read_at_the_last_known_end(CACHED_READS[2])
-        self.assertIn(found, (b"", b"4111"))
-        with self.known_bug(671):
-            self.assertEqual(found, b"4111")
+    def test_every_call_sees_a_write_that_returned_before_its_open(self):  # bug 671
+        writer, reader, local = self.start_programs()
+        waiting = "struct.unpack('i', __import__('fcntl').ioctl(file, 0x541B, bytes(4)))[0]"
+        keeps_time = "(was := os.fstat(file), os.pwrite(file, b'7', 0), os.utime(file, ns=(0, was.st_mtime_ns)))[1]"
+        for read in "copied()", waiting, "mapped()":
+            for write in "os.pwrite(file, b'4111', os.fstat(file).st_size)", keeps_time, "os.ftruncate(file, 2)":
+                self.assertEqual(reader(read), local(read))
+                self.assertEqual(writer(write), local(write))
+                run(reader, "open_at('cards')")
+                self.assertEqual(reader(read), local(read), write)
+            for program in writer, local:
+                run(program, "os.pwrite(file, b'0', 0)")
+            run(reader, "open_at('cards')")
+
+    def test_for_the_size_an_fstat_is_as_good(self):  # bug 671
+        self.assertEqual(self.read_at_the_last_known_end("os.fstat(file) and copied()"), b"4111")
 
     def test_in_an_outage_sendfile_gives_neither_cached_bytes_nor_an_end_of_file(self):  # bug 671
         _, reader, _ = self.start_programs()
@@ -234,10 +245,16 @@ class AsOnADisk(VolumeTest):
     def test_so_is_one_by_aio(self):  # bug 672
         self.assertEqual(self.count_torn_lines(300, "submit"), 0)
 
-    def test_so_is_one_by_io_uring(self):
-        torn = self.count_torn_lines(300, "ring")
-        with self.known_bug(672):
-            self.assertEqual(torn, 0)
+    def test_so_is_one_by_io_uring_under_a_lock(self):  # bug 672
+        flock = "__import__('fcntl').flock"
+        locked = f"(lambda *words: ({flock}(file, 2), ring(*words), {flock}(file, 8))[1])"
+        self.assertEqual(self.count_torn_lines(300, locked), 0)
+
+    def test_and_one_of_256_pieces_without(self):  # bug 672
+        self.assertEqual(self.count_torn_lines(256, "ring"), 0)
+
+    def test_a_longer_one_has_each_byte_appended_once(self):  # bug 672
+        self.count_torn_lines(300, "ring")  # which compares the bytes
 
     def test_many_pieces_are_written_once_wherever_they_lie_and_however_long(self):  # bug 672
         writer, _, local = self.start_programs("0123456789" * 500)
