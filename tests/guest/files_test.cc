@@ -329,6 +329,22 @@ TEST_F(Files, OnlyANamedLogReachesTheDiskAndItCannotBeReadBack) {
   EXPECT_EQ(session.client.ask("open named.log"), "EACCES\n");
 }
 
+TEST_F(Files, ALogCanBeReadByAGroupOnlyIfItsFolderHandsThatDown) {  // bug 1214
+  auto options = in_folder();
+  options.logs = {folder_};
+  Session session(options);
+  auto mode_of_new = [&](const std::string& name) {
+    session.client.ask("append " + name);
+    session.client.ask("write " + name);
+    for (int left = 1000; left > 0 && disk()[name] != name; --left)
+      std::this_thread::sleep_for(10ms);
+    return static_cast<int>(fs::status(folder_ / name).permissions());
+  };
+  EXPECT_EQ(mode_of_new("private"), 0600);
+  fs::permissions(folder_, fs::perms::set_gid, fs::perm_options::add);
+  EXPECT_EQ(mode_of_new("shared"), 0640);
+}
+
 TEST_F(Files, ALogIsWrittenWithNoMoreRightsThanTheGuestHas) {
   auto options = in_folder();
   options.logs = {folder_};

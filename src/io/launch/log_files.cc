@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <linux/futex.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <filesystem>
 #include <future>
 #include <map>
 #include <thread>
@@ -34,6 +36,19 @@ bool open_files_as(User owner) {
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> none{};
   return syscall(SYS_capset, &header, none.data()) == 0;
+}
+
+// A folder that hands down its group, as the package's does, lets that group read new logs.
+Descriptor open_log(const std::string& path) {
+  constexpr int kFlags = O_WRONLY | O_APPEND | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC;
+  if (Descriptor known(open(path.c_str(), kFlags)); known || errno != ENOENT) return known;
+  Descriptor made(open(path.c_str(), kFlags | O_CREAT, 0600));
+  struct stat folder {};
+  if (made && stat(std::filesystem::path(path).parent_path().c_str(), &folder) == 0 &&
+      (folder.st_mode & S_ISGID) != 0) {
+    fchmod(made.get(), 0640);
+  }
+  return made;
 }
 
 }  // namespace
@@ -90,9 +105,7 @@ class LogFiles::Writer {
   // Returns what wasn't written.
   std::string_view append(const std::string& path, std::string_view text) const {
     if (!may_open_ || !guest::is_named_log(names_.c_str(), path)) return text;
-    constexpr int kFlags =
-        O_WRONLY | O_APPEND | O_CREAT | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC;
-    Descriptor file(open(path.c_str(), kFlags, 0600));
+    const Descriptor file = open_log(path);
     return file ? io::write_all(file.get(), text) : text;
   }
 
