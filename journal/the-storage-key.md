@@ -17,3 +17,9 @@ For the same reason, `init` gives a machine that is added later whatever the ear
 So `risks` has them, `abreast status` prints them last, and neither raises an alert.
 
 **The manual promises no time after which a request's bytes are gone.** A compaction removes old checkpoints, but the new one still holds whatever the server has not overwritten, and an idle service never compacts.
+
+**The key is sealed where that can be done, and otherwise the status says so.** Only a machine itself can seal a key to its TPM, and `init` writes all machines' folders in one place. So it seals the key of the machine that it runs on, and `abreast seal-key` does that on each other one.
+The unit has no `LoadCredentialEncrypted=` of its own, since a machine without that file must still start. The key is bound to no register of the boot's: an update of every machine's firmware would otherwise keep the service down after the next power cut.
+It has been tried only with `systemd-creds` and a key in a file in the TPM's place.
+
+**A disk is called nearly full by what the store may come to take.** Both replicas store the same, so equal disks fill in the same minute, and the second is no protection. The limit `disk` therefore counts the store's bound as used from the start, beside all else on that file system.

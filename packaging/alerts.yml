@@ -169,7 +169,7 @@ groups:
         expr: |
           max by (service, limit) (abreast_limit_used / abreast_limit_size) > 0.9
             or max by (service, limit) (
-              predict_linear(abreast_limit_used{limit=~"memory|machine_memory|files|file_names"}[10m], 3600) > abreast_limit_size
+              predict_linear(abreast_limit_used{limit=~"memory|machine_memory|disk|files|file_names"}[10m], 3600) > abreast_limit_size
                 and deriv(abreast_limit_used[2m]) > 0
                 and abreast_limit_used > 0.1 * abreast_limit_size)
         for: 150s

@@ -12,6 +12,7 @@ abreast_library(cli
     deploy_command.cc describe_command.cc
     doctor_command.cc
     first_config.cc
+    first_volumes.cc
     history_commands.cc
     init_command.cc
     limits_command.cc
@@ -23,10 +24,13 @@ abreast_library(cli
     restore_record_command.cc
     run_command.cc
     save_command.cc
+    seal_key_command.cc
+    sealing.cc
     signal_command.cc
     status_command.cc
     stop_command.cc
     switchover_command.cc
+    twin_trial.cc
     wait_command.cc
   USES doctor host joining mount CLI11::CLI11)
 set_property(SOURCE main.cc PROPERTY COMPILE_DEFINITIONS ABREAST_VERSION="${PROJECT_VERSION}")

@@ -6,8 +6,10 @@
 #include "base/json_text.h"
 #include "cli/command.h"
 #include "cli/joining.h"
+#include "cli/twin_trial.h"
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/machine_advice.h"
 #include "daemon/loop/settings.h"
 #include "io/disk/open_files.h"
 #include "io/etcd/etcd_expiry.h"
@@ -79,19 +81,22 @@ void try_on_store(const config::Config& config, const config::StorageKey& key, W
                           folder.string()));
 }
 
-// Only warnings, since the file may be meant for another machine.
-void check_against_machine(const config::Config& config, Warnings& warnings) {
-  auto attempt = [&](auto action) {
+// Only warnings, unless this machine is to join, since the file may be meant for another.
+void check_against_machine(const config::Config& config, bool must_join, Warnings& warnings) {
+  auto attempt = [&](auto action, bool is_needed = true) {
     try {
       action();
     } catch (const Error& error) {
+      if (must_join && is_needed) throw;
       if (std::ranges::count(warnings, error.what()) == 0) warnings.emplace_back(error.what());
     }
   };
-  attempt([&] { launch::open_program(config.guest.command.front()); });
+  // A joiner is sent the program if it has none.
+  attempt([&] { launch::open_program(config.guest.command.front()); }, false);
   attempt([&] {
     const config::Guest& guest = config.guest;
-    const auto layout = launch::lay_out(daemon::volumes_of(config), guest.folder, guest.logs);
+    const auto layout =
+        launch::lay_out(daemon::volumes_at(guest.volumes), guest.folder, guest.logs);
     launch::refuse_if_in_volume(guest.command.front(), layout);
   });
   attempt([&] { io::refuse_if_kernel_owns(config.service.address); });
@@ -134,21 +139,36 @@ std::vector<replica::Testimony> ask_running(const std::vector<config::Config>& s
 bool check_joining(const config::Config& config, const std::vector<config::Config>& services,
                    bool must_know, Warnings& warnings) {
   if (!must_know && !runs_here(config)) return false;
+  auto doubt = [&](const Error& error) {
+    const std::string sentence =
+        fmt::format("Cannot tell whether this release can join the service. {}", error.what());
+    if (must_know) throw Error(sentence);
+    warnings.push_back(sentence);
+    return false;
+  };
   std::vector<replica::Testimony> heard;
   try {
     heard = ask_running(services);
   } catch (const Error& error) {
-    const std::string doubt =
-        fmt::format("Cannot tell whether this release can join the service. {}", error.what());
-    if (must_know) throw Error(doubt);
-    warnings.push_back(doubt);
+    return doubt(error);
   }
   const Installed installed{config.machine.name, replica::own_versions(),
                             launch::hosted_interfaces()};
   for (const replica::Testimony& running : heard) {
     if (const auto obstacle = obstacle_to_upgrade(installed, running)) throw Error(*obstacle);
+    if (!running.record || config.in_fleet()) continue;
+    if (const auto namesake = daemon::namesake_in(*running.record, config)) throw Error(*namesake);
   }
-  return !heard.empty();
+  if (config.in_fleet()) return !heard.empty();
+  const replica::Member& primary = heard.front().witness;
+  std::optional<std::string> obstacle;
+  try {
+    obstacle = obstacle_to_pairing(config, primary.address);
+  } catch (const Error& error) {
+    return doubt(error);
+  }
+  if (!obstacle) return true;
+  throw Error(fmt::format("This machine cannot be the twin of {}: {}.", primary.name, *obstacle));
 }
 
 // Returns as check_joining() does.
@@ -165,7 +185,8 @@ bool check_all(const Target& target, bool must_join, Warnings& warnings) {
   } else {
     services.push_back(config);
   }
-  for (const config::Config& service : services) check_against_machine(service, warnings);
+  for (const config::Config& service : services)
+    check_against_machine(service, must_join, warnings);
   const bool can_join = check_joining(config, services, must_join, warnings);
   if (can_join && key) try_on_store(config, *key, warnings);
   return can_join;

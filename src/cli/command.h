@@ -58,6 +58,7 @@ void add_restore_command(CLI::App& app);
 void add_restore_record_command(CLI::App& app);
 void add_run_command(CLI::App& app);
 void add_save_command(CLI::App& app);
+void add_seal_key_command(CLI::App& app);
 void add_signal_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_restart_command(CLI::App& app);

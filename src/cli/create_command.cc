@@ -30,8 +30,8 @@ void refuse_if_busy(const config::Config& config) {
 
 // An old state's files never reached the disk, so what that has may be far older than it seems.
 void say_what_volumes_start_from(const config::Config& config) {
-  const launch::VolumeLayout layout =
-      launch::lay_out(daemon::volumes_of(config), config.guest.folder, config.guest.logs);
+  const launch::VolumeLayout layout = launch::lay_out(daemon::volumes_at(config.guest.volumes),
+                                                      config.guest.folder, config.guest.logs);
   launch::refuse_if_in_volume(config.guest.command.front(), layout);
   uint64_t bytes = 0;
   uint64_t names = 0;

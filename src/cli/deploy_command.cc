@@ -2,6 +2,7 @@
 
 #include "cli/orders.h"
 #include "cli/progress.h"
+#include "daemon/loop/releases.h"
 #include "guest/control.h"
 
 namespace abreast::cli {
@@ -31,14 +32,13 @@ const std::map<std::string, std::string> kProgress = {
     {"accepting", "Checkpointing the new build. Clients wait."}};
 
 replica::DeployOrder order_for(const config::Config& config, const Options& options) {
-  std::vector<std::string> command =
-      options.command.empty() ? config.guest.command : options.command;
-  if (command.front().find('/') != std::string::npos)
-    command.front() = std::filesystem::absolute(command.front());
-  return {.release = {.command = std::move(command),
-                      .environment = config.guest.environment,
-                      .cores = options.cores.value_or(config.guest.cores),
-                      .runtime = config.guest.runtime},
+  replica::Release release = daemon::release_in(config.guest);
+  if (!options.command.empty()) release.command = options.command;
+  std::string& program = release.command.front();
+  if (program.find('/') != std::string::npos) program = std::filesystem::absolute(program);
+  release.cores = options.cores.value_or(release.cores);
+  release.runtime = config.guest.runtime;
+  return {.release = std::move(release),
           .allowed_ms = static_cast<uint32_t>(options.timeout_s.value_or(kDefaultTimeoutS) * 1000),
           .may_lose = options.confirmed || options.drops_store,
           .drops_store = options.drops_store,

@@ -57,8 +57,8 @@ command = {command}
 user = {user}
 # Nothing else is inherited.
 # environment = ["NAME=value"]
-# The folders in which it changes files, or shares them with other programs. Each is filled from the
-# disk when the service starts empty, and is then the service's. All other files are read-only to it.
+# The folders whose files it changes, reads as it serves, or shares with others. Each is filled from
+# the disk when the service starts empty, and is then the service's. It can only read the rest.
 {volumes}
 # Its logs, which each machine appends to on its own disk.
 # Under systemd they must be in /var/log/abreast.
@@ -72,7 +72,7 @@ user = {user}
 # With "checkpoint", every answer waits until it is on disk, encrypted, and so outlasts a power cut.
 # With "none" the state is in memory only. See /usr/share/doc/abreast/docs/storage.md.
 {storage}
-# Or, in place of key_file, so that the key need not lie on the same disk:
+# Or, in place of key_file, so that the key need not lie on the same disk (see `abreast seal-key`):
 # key_credential = "storage-key"
 # key_command = ["/usr/local/bin/fetch-key"]
 # folder = "/var/lib/abreast/store"

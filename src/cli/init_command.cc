@@ -1,15 +1,21 @@
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <ifaddrs.h>
+#include <netinet/in.h>
 #include <pwd.h>
 #include <sys/stat.h>
 
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "base/descriptor.h"
 #include "cli/certificates.h"
 #include "cli/command.h"
 #include "cli/first_config.h"
+#include "cli/first_volumes.h"
+#include "cli/sealing.h"
+#include "config/edit.h"
 #include "config/storage_key.h"
 #include "config/text_file.h"
 #include "daemon/admin/risks.h"
@@ -29,6 +35,8 @@ struct Arguments {
   std::string folder = "abreast-machines";
   std::vector<std::string> machines;
   Blanks blanks;
+  std::set<std::string> given;  // the keys that options have set, of those in own_keys()
+  std::string client;
   int days = 3650;
 };
 
@@ -64,7 +72,65 @@ std::vector<config::Config> earlier_configs(const Path& top) {
     if (const Path file = folder / "abreast.toml"; exists(file))
       configs.push_back(config::load_config(file));
   }
+  std::ranges::sort(configs, {}, [](const config::Config& each) { return each.machine.name; });
   return configs;
+}
+
+std::optional<config::Config> earlier_of_service(const Arguments& arguments) {
+  for (config::Config& earlier : earlier_configs(arguments.folder)) {
+    if (earlier.service.name == arguments.blanks.service) return std::move(earlier);
+  }
+  return std::nullopt;
+}
+
+// Those in which a further machine may differ from the others.
+std::map<std::string, nlohmann::json> own_keys(const Blanks& blanks) {
+  return {{"service.interface", blanks.interface}, {"service.gateway", blanks.gateway},
+          {"service.both_hear", blanks.both_hear}, {"overlay.routers", blanks.routers},
+          {"arbiter.endpoints", blanks.endpoints}, {"guest.user", blanks.user},
+          {"timing.profile", blanks.timing},       {"storage.mode", blanks.storage}};
+}
+
+// With all that has been changed there by hand, since much of that must be alike on every machine.
+std::string copy_of(const config::Config& earlier, const Arguments& arguments,
+                    const std::string& name, const std::string& address) {
+  const Blanks& blanks = arguments.blanks;
+  std::string text = config::read_text_file(earlier.machine.file, "the others' settings");
+  auto set = [&](const std::string& key, const nlohmann::json& value) {
+    text = config::with_key({text, earlier.machine.file}, key,
+                            value.is_null() ? std::nullopt : std::optional(value.dump()));
+  };
+  set("machine.name", name);
+  set("machine.host", nullptr);
+  set("link.address", address);
+  for (const auto& [key, value] : own_keys(blanks)) {
+    if (arguments.given.contains(key)) set(key, value);
+  }
+  if (earlier.storage.key_command.empty() || !blanks.stores()) {
+    set("storage.key_command", nullptr);
+    set("storage.key_credential", nullptr);  // it is sealed to that machine
+    set("storage.key_file", blanks.stores() ? nlohmann::json(kStorageKeyFile) : nullptr);
+  }
+  return text;
+}
+
+// Only the others' will do for these.
+void say_what_was_copied(const config::Config& earlier, const Arguments& arguments) {
+  fmt::print(
+      "The settings are those of {}. Bring them up to date if that machine's have changed.\n",
+      earlier.machine.file.string());
+  const config::Config asked = config::parse_config(
+      {first_config(arguments.blanks, earlier.machine.name, earlier.link.address.text()),
+       earlier.machine.file});
+  const bool has_volumes = std::ranges::all_of(asked.guest.volumes, [&](const Path& volume) {
+    return std::ranges::count(earlier.guest.volumes, volume) != 0;
+  });
+  for (const auto& [key, is_alike] :
+       {std::pair{"service.address", asked.service.address == earlier.service.address},
+        {"guest.command", asked.guest.command == earlier.guest.command},
+        {"guest.volumes", has_volumes}}) {
+    if (!is_alike) fmt::print("So is {}, though the options say otherwise.\n", key);
+  }
 }
 
 // The text of each machine's file, by its name. Every mistake is found before anything is written.
@@ -76,13 +142,15 @@ std::map<std::string, std::string> make_configs(const Arguments& arguments) {
   Blanks blanks = arguments.blanks;
   if (blanks.gateway.empty() && blanks.routers.empty())
     blanks.gateway = default_gateway(blanks.interface);
+  const std::optional<config::Config> model = earlier_of_service(arguments);
   for (const std::string& machine : arguments.machines) {
     size_t equals = machine.find('=');
     if (equals == std::string::npos) throw Error("Give each --machine like a=198.18.1.1.");
     std::string name = machine.substr(0, equals);
     std::string address = machine.substr(equals + 1);
     if (address.find(':') == std::string::npos) address += kLinkPort;
-    std::string text = first_config(blanks, name, address);
+    std::string text =
+        model ? copy_of(*model, arguments, name, address) : first_config(blanks, name, address);
     Path folder = Path(arguments.folder) / name;
     const config::Config config = config::parse_config({text, folder / "abreast.toml"});
     if (exists(symlink_status(folder))) {
@@ -143,22 +211,73 @@ ptrdiff_t count_machines(const Path& top) {
                                [](const Path& folder) { return exists(folder / "abreast.toml"); });
 }
 
-void init(const Arguments& arguments) {
+bool is_this_machine(const config::Config& config) {
+  ifaddrs* first = nullptr;
+  or_throw(getifaddrs(&first), "list this machine's addresses");
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    const auto* address = reinterpret_cast<const sockaddr_in*>(each->ifa_addr);
+    if (address != nullptr && address->sin_family == AF_INET &&
+        ntohl(address->sin_addr.s_addr) == config.link.address.host.value) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Only the machine itself can seal its key. Gives the text of its settings.
+std::string give_key(const Path& top, const config::Config& config, const std::string& text) {
+  const Path folder = top / config.machine.name;
+  const std::string key = find_or_make_storage_key(top);
+  std::string sealed;
+  try {
+    if (is_this_machine(config)) sealed = seal_key(top / kStorageKeyFile);
+  } catch (const Error& error) {
+    fmt::print("{}\n", error.what());
+  }
+  if (sealed.empty()) {
+    write_new(folder / kStorageKeyFile, key, kSecret);
+    fmt::print("The key will lie beside the data on {}, until you run `abreast seal-key` there.\n",
+               config.machine.name);
+    return text;
+  }
+  write_new(folder / kSealedKeyFile, sealed, kSecret);
+  write_new(folder / kDropInFile, drop_in_for(Path("/etc/abreast") / kSealedKeyFile), kPublic);
+  fmt::print(
+      "The key of {} is sealed to this machine's TPM. Copy {} into {} too, and run "
+      "`systemctl daemon-reload`.\n",
+      config.machine.name, (folder / kDropInFile).string(), kDropInFolder);
+  return with_sealed_key({text, folder / "abreast.toml"});
+}
+
+void init(Arguments arguments) {
   auto texts = make_configs(arguments);
   Path top = arguments.folder;
+  auto config_of = [&](const std::string& name) {
+    return config::parse_config({texts.at(name), top / name / "abreast.toml"});
+  };
+  const config::Config first = config_of(texts.begin()->first);
+  const std::optional<config::Config> model = earlier_of_service(arguments);
+  if (!model) {
+    std::ranges::copy(find_data_volumes(first, arguments.client),
+                      std::back_inserter(arguments.blanks.volumes));
+    texts = make_configs(arguments);
+  }
   if (!exists(top)) or_throw(mkdir(top.c_str(), S_IRWXU), "create " + top.string());
   Identity authority = find_or_make_authority(arguments);
   const bool stores = arguments.blanks.stores();
-  const std::string storage_key = stores ? find_or_make_storage_key(top) : "";
+  const bool needs_key = stores && !first.storage.key_file.empty();
+  if (needs_key) find_or_make_storage_key(top);
+  if (model) say_what_was_copied(*model, arguments);
   for (const auto& [name, text] : texts) {
     Identity identity = make_machine_identity(authority, name, arguments.days);
     Path folder = top / name;
     or_throw(mkdir(folder.c_str(), S_IRWXU), "create " + folder.string());
-    write_new(folder / "abreast.toml", text, kPublic);
+    write_new(folder / "abreast.toml", needs_key ? give_key(top, config_of(name), text) : text,
+              kPublic);
     write_new(folder / "ca.pem", authority.certificate, kSecret);
     write_new(folder / "link.pem", identity.certificate, kPublic);
     write_new(folder / "link.key", identity.key, kSecret);
-    if (stores) write_new(folder / kStorageKeyFile, storage_key, kSecret);
     fmt::print("Copy {}/* to /etc/abreast on {}.\n", folder.string(), name);
   }
   if (arguments.blanks.both_hear) {
@@ -169,12 +288,11 @@ void init(const Arguments& arguments) {
   }
   fmt::print("Keep {} safe and off the machines. It is needed only to add one.\n",
              (top / "ca.key").string());
-  if (stores) {
+  if (needs_key) {
     fmt::print("Keep {} safe too. Nothing that is stored can be read without it.\n",
                (top / kStorageKeyFile).string());
-  } else {
-    fmt::print("{}\n", admin::kRiskOfNoStorage);
   }
+  if (!stores) fmt::print("{}\n", admin::kRiskOfNoStorage);
   if (count_machines(top) < kStandardMachines) fmt::print("{}\n", admin::kRiskOfTwoMachines);
 }
 
@@ -191,7 +309,9 @@ void add_init_command(CLI::App& app) {
       "  abreast init --service cards --address 198.18.0.10 --interface eth0 \\\n"
       "      --machine a=198.18.0.2 --machine b=198.18.0.3 --machine c=198.18.0.4 \\\n"
       "      --etcd http://198.18.0.4:2379 -- /usr/bin/memcached -U 0\n"
-      "Nothing is ever overwritten. To add a machine, run it again with only that one.");
+      "It runs the server briefly, as the doctor does, to find the folders of its data.\n"
+      "Nothing is ever overwritten. To add a machine, run it again with only that one: its file\n"
+      "is then a copy of the others'.");
   auto add = [&](const char* name, auto& target, const char* type, const char* help) {
     return command->add_option(name, target, help)->type_name(type)->allow_extra_args(false);
   };
@@ -216,6 +336,8 @@ void add_init_command(CLI::App& app) {
       ->check([](const std::string& path) {
         return path.starts_with('/') ? "" : "It must be absolute";
       });
+  add("--client", arguments->client, "COMMAND",
+      "As for the doctor. The folders that the server then reads become volumes too");
   add("--user", blanks.user, "NAME", "Who the server runs as");
   add("--timing", blanks.timing, "PROFILE", "default, or fast for quiet machines: ask the doctor")
       ->check(CLI::IsMember({"default", "fast"}).description(""));
@@ -229,7 +351,7 @@ void add_init_command(CLI::App& app) {
       ->check(CLI::Range(1, 36500).description(""));
   add("--out", arguments->folder, "FOLDER", "Gets the authority, and a folder for each machine")
       ->capture_default_str();
-  command->callback([arguments, both_hear, storage] {
+  command->callback([arguments, command, both_hear, storage] {
     // Short timeouts gain nothing unless the backup hears. A flat network may hold strangers.
     Blanks& given = arguments->blanks;
     if (both_hear->count() == 0) given.both_hear = !given.routers.empty() && given.timing == "fast";
@@ -240,6 +362,14 @@ void add_init_command(CLI::App& app) {
       if (others == config::StorageMode::kNone && !exists(top / kStorageKeyFile))
         given.storage = "none";
     }
+    arguments->given = {"service.interface", "arbiter.endpoints", "storage.mode"};
+    for (const auto& [option, key] : {std::pair{"--gateway", "service.gateway"},
+                                      {"--router", "overlay.routers"},
+                                      {"--timing", "timing.profile"},
+                                      {"--user", "guest.user"}}) {
+      if (command->count(option) != 0) arguments->given.insert(key);
+    }
+    if (both_hear->count() != 0 || given.both_hear) arguments->given.insert("service.both_hear");
     init(*arguments);
   });
 }

@@ -22,6 +22,7 @@ int run_command(int argc, char** argv) {
   // In the order of --help.
   add_doctor_command(app);
   add_init_command(app);
+  add_seal_key_command(app);
   add_check_command(app);
   add_create_command(app);
   add_run_command(app);

@@ -109,7 +109,7 @@ void add_restart_command(CLI::App& app) {
   // This undoes a deploy whose build can't run. It is off because the files may name an older build
   // by oversight. journal/bug-642-a-deployed-flaw-had-no-way-back.md
   command->add_flag("--as-configured", options->as_configured,
-                    "Runs the files' guest.command, environment and cores, and not the service's");
+                    "Takes guest.command, environment, cores, logs and volumes from the files");
   command->add_option("--timeout", options->timeout_s, "Seconds to wait for the server to start")
       ->capture_default_str()
       ->check(CLI::Range(1, 86400));

@@ -5,11 +5,9 @@
 #include "base/random.h"
 #include "base/sync.h"
 #include "cli/archives.h"
-#include "cli/doctor/trial.h"
+#include "cli/twin_trial.h"
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
-#include "daemon/loop/releases.h"
-#include "daemon/loop/settings.h"
 #include "io/disk/abandoned.h"
 #include "io/disk/folder.h"
 #include "io/disk/open_files.h"
@@ -20,8 +18,6 @@ namespace abreast::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr Duration kGuestStartsWithin = 30s;
 
 // This runs as root, and the replica may not. So what it makes takes the owner of its folder.
 void hand_over(const fs::path& path) {
@@ -62,16 +58,7 @@ launch::GuestFiles keep_files(const replica::ServiceDescription& service,
 // As the replica would find only after the old state had been ended.
 void refuse_if_unlike(const config::Config& config, const replica::ServiceDescription& service,
                       launch::GuestFiles copies) {
-  std::optional<std::string> obstacle = "service.mode differs";
-  if (service.mode == config.service.mode) {
-    launch::GuestProcess::Options options =
-        daemon::with_release(daemon::guest_options(config), service.fingerprint.release);
-    options.copies = std::move(copies);
-    doctor::Trial trial(options, kGuestStartsWithin);
-    obstacle = trial.alive() ? replica::obstacle_to_joining(trial.process().fingerprint(),
-                                                            service.fingerprint)
-                             : "its guest doesn't start";
-  }
+  const auto obstacle = obstacle_to_running(config, service, std::move(copies));
   if (!obstacle) return;
   throw Error(fmt::format(
       "This machine cannot run what the archive holds: {}. Give it the saved service's settings.",

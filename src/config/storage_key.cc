@@ -40,14 +40,13 @@ Path credential_file(const std::string& name) {
   if (access(units.c_str(), R_OK) == 0) return units;
   throw Error(fmt::format(
       "storage.key_credential names {0}, but systemd has passed no credentials, and no running "
-      "abreast.service has it: give the unit LoadCredentialEncrypted={0}, or run this command by "
-      "`systemd-run --pty --same-dir -p LoadCredentialEncrypted={0}`, or set "
-      "CREDENTIALS_DIRECTORY.",
-      name));
+      "abreast.service has it: give the unit {1}, or run this command by `systemd-run --pty "
+      "--same-dir -p {1}`, or set CREDENTIALS_DIRECTORY.",
+      name, fmt::format("LoadCredentialEncrypted={0}:/etc/abreast/{0}.cred", name)));
 }
 
 // The child leads a process group, and has the signals of a fresh process, and none of our input.
-pid_t spawn(const std::vector<std::string>& command, int output) {
+pid_t spawn(const std::vector<std::string>& command, const std::string& purpose, int output) {
   std::vector<char*> words;
   words.reserve(command.size() + 1);
   for (const std::string& word : command) words.push_back(const_cast<char*>(word.c_str()));
@@ -70,7 +69,7 @@ pid_t spawn(const std::vector<std::string>& command, int output) {
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
   errno = error;
-  return or_throw(error == 0 ? child : -1, "run storage.key_command, " + command[0]);
+  return or_throw(error == 0 ? child : -1, "run " + purpose + ", " + command[0]);
 }
 
 bool ends_within(pid_t child, Duration timeout) {
@@ -84,23 +83,26 @@ bool ends_within(pid_t child, Duration timeout) {
   return false;
 }
 
+}  // namespace
+
 // A key fits in the pipe, so the output is read only once the command has ended.
-std::string output_of(const std::vector<std::string>& command, Duration timeout) {
+std::string output_of(const std::vector<std::string>& command, const std::string& purpose,
+                      Duration timeout) {
   std::array<int, 2> ends{};
-  or_throw(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "make a pipe for storage.key_command");
+  or_throw(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "make a pipe for " + purpose);
   const Descriptor source(ends[0]);
   const Descriptor sink(ends[1]);
-  const pid_t child = spawn(command, sink.get());
+  const pid_t child = spawn(command, purpose, sink.get());
   const bool has_ended = ends_within(child, timeout);
   if (!has_ended) kill(-child, SIGKILL);
   int status = 0;
-  or_throw(TEMP_FAILURE_RETRY(waitpid(child, &status, 0)), "wait for storage.key_command");
+  or_throw(TEMP_FAILURE_RETRY(waitpid(child, &status, 0)), "wait for " + purpose);
   if (!has_ended) {
-    throw Error(fmt::format("storage.key_command, {}, did not end within {:g} s.", command[0],
+    throw Error(fmt::format("{}, {}, did not end within {:g} s.", purpose, command[0],
                             std::chrono::duration<double>(timeout).count()));
   }
   if (status != 0) {
-    throw Error(fmt::format("storage.key_command, {}, failed with {} {}.", command[0],
+    throw Error(fmt::format("{}, {}, failed with {} {}.", purpose, command[0],
                             WIFEXITED(status) ? "exit status" : "signal",
                             WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status)));
   }
@@ -109,8 +111,6 @@ std::string output_of(const std::vector<std::string>& command, Duration timeout)
   drop_byte_order_mark(text);
   return text;
 }
-
-}  // namespace
 
 StorageKey::~StorageKey() { sodium_memzero(bytes.data(), bytes.size()); }
 
@@ -122,7 +122,8 @@ std::string make_storage_key_text() {
 
 StorageKey load_storage_key(const Storage& storage, Duration timeout) {
   if (!storage.key_command.empty()) {
-    return parse_key(output_of(storage.key_command, timeout), "storage.key_command");
+    const std::string purpose = "storage.key_command";
+    return parse_key(output_of(storage.key_command, purpose, timeout), purpose);
   }
   const Path file =
       storage.key_credential.empty() ? storage.key_file : credential_file(storage.key_credential);

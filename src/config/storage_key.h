@@ -24,6 +24,10 @@ std::string make_storage_key_text();
 
 inline constexpr Duration kKeyCommandTimeout = 30s;
 
+// What a command prints, up to a page. Throws Error, which names `purpose`, unless it succeeds.
+std::string output_of(const std::vector<std::string>& command, const std::string& purpose,
+                      Duration timeout = kKeyCommandTimeout);
+
 // Fetches the key from the one source that `storage` names, which may take up to `timeout`.
 // Throws Error, whose text never quotes what the source gave.
 StorageKey load_storage_key(const Storage& storage, Duration timeout = kKeyCommandTimeout);

@@ -26,7 +26,8 @@ add_library(abreast-guest SHARED
   files/poll.cc files/signal_file.cc files/socket.cc files/timer_file.cc files/transfer.cc
   files/waiting.cc files/datagram_socket.cc files/many_messages.cc
   filesystem/access.cc filesystem/aliases.cc filesystem/attributes.cc filesystem/changes.cc
-  filesystem/claims.cc filesystem/contents.cc filesystem/devices.cc filesystem/file_mappings.cc
+  filesystem/claims.cc filesystem/contents.cc filesystem/data_files.cc
+  filesystem/devices.cc filesystem/file_mappings.cc
   filesystem/folder.cc filesystem/hand_over.cc filesystem/inotify.cc
   filesystem/log.cc filesystem/name_files.cc filesystem/node.cc filesystem/own_pages.cc
   filesystem/paths.cc filesystem/place.cc filesystem/range_locks.cc filesystem/regular_file.cc

@@ -236,6 +236,12 @@ struct Bequest {
   std::array<Region, 64> kept{};
 };
 
+// The first few: see filesystem/data_files.h.
+struct DataFolders {
+  std::atomic<uint32_t> count;
+  std::array<std::array<char, PATH_MAX>, 16> paths;
+};
+
 // See tcp/neglect.h.
 enum class Neglect : uint32_t { kNone, kNotAccepting, kNotListening };
 
@@ -333,6 +339,12 @@ struct Control {
   wire::Digests digests;         // from the guest, before it parks
   // From the guest, by CLOCK_MONOTONIC: when its server was last far behind with its requests.
   std::atomic<int64_t> outrun_at_ns;
+  DataFolders data_folders;  // from the guest, at any time
+  // From the host, before launch, for a guest that is given another's files: those of that one's
+  // volumes that this one lacks, listed like `logs`, and if not 0, where its further ones come
+  // from.
+  std::array<char, kMaxLogNameBytes> dropped_volumes;
+  int32_t added_volumes_fd;
 };
 
 }  // namespace abreast::guest

@@ -194,6 +194,7 @@ std::unique_ptr<Driver> Driver::hand_over(GuestProcess::Options options,
   const Descriptor copy(memfd_create("state", MFD_CLOEXEC));
   ABREAST_CHECK(pwrite(copy.get(), state.data(), state.size(), 0) == std::ssize(state));
   options.last_files_fd = copy.get();
+  options.last_volumes = process_.volume_paths();
   auto next = std::make_unique<Driver>(std::move(options));
   const Region window = next->process_.layout().back();
   for (const Region& kept : std::span(bequest.kept).first(bequest.kept_count)) {

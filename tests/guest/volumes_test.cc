@@ -399,16 +399,29 @@ TEST_F(OwnFiles, KeepTheirFolderOnlyWhileTheyLast) {
 class Restart : public Owners {
  protected:
   // As a machine does that has loaded the image from its store.
-  void restart() {
-    twin_.emplace(options_);
-    fail_over(*session_, *twin_);
-    const Descriptor files = twin_->process().hand_over_files();
-    twin_.reset();
-    auto options = options_;
-    options.last_files_fd = files.get();
+  void restart(const std::function<void()>& change_settings = [] {}) {
+    const auto options = hand_over(change_settings);
     session_.emplace(options);
     tell_time();
   }
+
+  GuestProcess::Options hand_over(const std::function<void()>& change_settings) {
+    twin_.emplace(options_);
+    fail_over(*session_, *twin_);
+    files_ = twin_->process().hand_over_files();
+    change_settings();
+    auto options = options_;
+    options.last_files_fd = files_.get();
+    options.last_volumes = twin_->process().volume_paths();
+    twin_.reset();
+    return options;
+  }
+
+  void add_volume(const fs::path& name) {
+    options_.volumes.push_back({folder_ / name, folder_ / name});
+  }
+
+  Descriptor files_;
 };
 
 TEST_F(Restart, KeepsEveryFileOfTheImageAndTakesNoneFromTheDisk) {
@@ -454,6 +467,75 @@ TEST_F(Restart, KeepsFilesThatAreBeyondTheLimitAndTheLimitToo) {
   restart();
   EXPECT_EQ(ask({"open journal", "seek 3000000", "read 9"}), "bc");
   EXPECT_EQ(session_->guest.process().gauges()[Limit::kFiles].limit, 2U << 20);
+}
+
+TEST_F(Restart, AddsAVolumeFromTheDiskAndKeepsWhatTheServerHadMadeThere) {  // bug 1206
+  for (const char* name : {"site/old", "site/data/inner"}) make_folder(name);
+  put("site/data/tariff", "1");
+  start({"site/old"});
+  EXPECT_EQ(ask({"append old/kept", "write k", "append data/inner/own", "write o"}), "ok");
+  put("site/data/inner/own", "a stray");
+  restart([&] { add_volume("site/data"); });
+  fs::remove_all(folder_ / "site/data");
+  for (int round = 0; round < 2; ++round, restart())
+    EXPECT_EQ(contents_of("old/kept") + contents_of("data/inner/own") + contents_of("data/tariff"),
+              "ko1");
+  EXPECT_EQ(ask({"append data/tariff", "write 2", "open data/tariff", "read 9"}), "12");
+}
+
+TEST_F(Restart, AVolumeThatIsAddedNeedsRoom) {
+  options_.limits[Limit::kFiles] = 1;
+  make_folder("site/data");
+  put("site/data/large", letters(2'000'000));
+  start();
+  Driver next(hand_over([&] { add_volume("site/data"); }));
+  EXPECT_EQ(next.run_to_exit(), "exited with status 1");
+  EXPECT_THAT(next.process().unprotectable(), Optional(HasSubstr("no room")));
+}
+
+TEST_F(Restart, DropsAVolumeThatIsEmpty) {
+  make_folder("site/data");
+  start({"site/data"});
+  put("site/data/tariff", "the disk's");
+  restart([&] { options_.volumes.clear(); });
+  EXPECT_EQ(contents_of("data/tariff"), "the disk's");
+}
+
+TEST_F(Restart, ButNoneThatHasFiles) {
+  make_folder("site/data");
+  start({"site/data"});
+  EXPECT_EQ(ask("append data/ledger"), "ok");
+  Driver next(hand_over([&] { options_.volumes.clear(); }));
+  EXPECT_EQ(next.run_to_exit(), "exited with status 1");
+  EXPECT_THAT(next.process().unprotectable(), Optional(HasSubstr("data, which still has files")));
+}
+
+TEST_F(Restart, MovesAFileThatHasBecomeALogToTheDisk) {
+  start();
+  EXPECT_EQ(ask("append log"), "ok");
+  await_answer(session_->client, "writev 20000000", "20000002\n");
+  EXPECT_EQ(ask({"append pid", "write 7"}), "ok");
+  const fs::path log = folder_ / "site/log";
+  restart([&] { options_.logs = {log}; });
+  EXPECT_EQ(ask({"append log", "write !"}), "ok");
+  std::error_code ignored;
+  for (int left = 1000; left > 0 && fs::file_size(log, ignored) != 20'000'003; --left)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(fs::file_size(log), 20'000'003);
+  EXPECT_EQ(contents_of("pid"), "7");
+  EXPECT_LT(session_->guest.process().gauges()[Limit::kFiles].used, 1U << 20);
+}
+
+TEST_F(MachinesFiles, AreNamedByTheirFolderIfTheServerOpensThemAsItServes) {  // bug 154
+  for (const char* name : {"site/rates", "site/code", "site/data"}) make_folder(name);
+  for (const char* name : {"rates/visa", "rates/amex", "code/plugin.so.1", "data/cards"})
+    put(fs::path("site") / name, "1");
+  start({"site/data"});
+  for (const char* name : {"rates/visa", "rates/amex", "code/plugin.so.1", "data/cards"})
+    EXPECT_EQ(contents_of(name), "1");
+  EXPECT_EQ(ask("open /etc/passwd"), "ok");
+  EXPECT_THAT(session_->guest.process().remarks().data_folders,
+              testing::ElementsAre((folder_ / "site/rates").string()));
 }
 
 TEST_F(Restart, NeverStartsOnHalfOfTheFiles) {

@@ -5,14 +5,20 @@ import os
 import re
 import shutil
 import subprocess
+import tempfile
 import time
 import tomllib
 from pathlib import Path
+from unittest import mock
 
 from lab.arbiter import client_url
 from lab.layout import ARBITER, FRONT, LINK, MEMBERS, ROOT, SERVICE_ADDRESS, address, built
 from lab.machines import write_toml
 from support import Load, SystemTest
+
+TPM = """#!/bin/bash
+[[ $2 == has-tpm2 ]] || SYSTEMD_CREDENTIAL_SECRET={secret} exec {real} "${{@/=tpm2/=host}}"
+"""
 
 
 def abreast(*words):
@@ -101,6 +107,53 @@ class Files(CommandTest):
         before = self.contents()
         self.assert_says(self.init("c"), 1, "others' authority")
         self.assertEqual(self.contents(), before)
+
+    def test_and_all_that_was_changed_by_hand_in_their_files(self):  # bug 1212
+        self.init("a", options=["--volume", "/srv/cards"])
+        path = self.out / "a/abreast.toml"
+        path.write_text(path.read_text().replace("# allow =", "allow =").replace('"a"', '"a"\nhost = "rack1"'))
+        self.assert_says(self.init("b", command=["/bin/true"]), 0, "So is guest.command")
+        first, added = (tomllib.loads((self.out / machine / "abreast.toml").read_text()) for machine in "ab")
+        self.assertEqual(added["outbound"]["allow"], ["198.19.0.1:8583"])
+        first["link"]["address"], first["machine"]["name"] = f"{address('b', LINK)}:7400", "b"
+        del first["machine"]["host"]
+        self.assertEqual(added, first)
+
+    def test_init_makes_volumes_of_the_folders_that_the_server_reads_as_it_serves(self):  # bug 154
+        rates = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        rates.chmod(0o755)
+        (rates / "visa").write_text("1")
+        client = f"bash -c 'exec 3<>/dev/tcp/$HOST/$PORT; for f in {rates}/visa /etc/debian_version; do "
+        client += "echo read $f >&3; read <&3; done'"
+        server = [built("tests/drawing_server")]
+        report = json.loads(abreast("doctor", "--json", "--client", client, "--", *server).stdout)
+        self.assertEqual(report["data_folders"], [str(rates), "/etc"])
+        self.assert_says(self.init("a", options=["--client", client], command=server), 0, "/etc .* can't be a volume")
+        self.assertEqual(tomllib.loads((self.out / "a/abreast.toml").read_text())["guest"]["volumes"], [str(rates)])
+
+    def give_tpm(self):
+        """systemd's own sealing, with a secret in a file in the place of the chip."""
+        tools = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (tools / "systemd-creds").write_text(TPM.format(real=shutil.which("systemd-creds"), secret=tools / "secret"))
+        (tools / "systemd-creds").chmod(0o755)
+        self.enterContext(mock.patch.dict(os.environ, PATH=f"{tools}:{os.environ['PATH']}"))
+
+    def assert_is_sealed(self, folder, drop_in, place):
+        storage = tomllib.loads((folder / "abreast.toml").read_text())["storage"]
+        self.assertEqual(storage, {"mode": "checkpoint", "key_credential": "storage-key"})
+        self.assertIn(f"LoadCredentialEncrypted=storage-key:{place}/storage-key.cred\n", drop_in.read_text())
+        words = ["systemd-creds", "decrypt", "--name=storage-key", folder / "storage-key.cred"]
+        self.assertEqual(subprocess.check_output(words, text=True).strip(), (self.out / "storage.key").read_text().strip())
+
+    def test_init_seals_the_key_of_the_machine_that_it_runs_on_and_a_command_the_others(self):
+        self.give_tpm()
+        self.assert_says(self.init("b", options=["--machine", "a=127.0.0.1"]), 0, "(?s)a is sealed.*beside the data on b")
+        self.assert_is_sealed(self.out / "a", self.out / "a/key.conf", "/etc/abreast")
+        self.assertFalse((self.out / "a/storage.key").exists())
+        self.assert_says(abreast("save", "x", self.out / "a/abreast.toml"), 1, "key:/etc/abreast/storage-key.cred`")
+        self.assert_says(self.init("c"), 0, "beside the data on c")
+        self.assert_says(abreast("seal-key", self.out / "c/abreast.toml", "--unit-folder", self.out / "unit"), 0, "shred")
+        self.assert_is_sealed(self.out / "c", self.out / "unit/key.conf", (self.out / "c").resolve())
 
     def test_init_without_storage_makes_no_key_and_says_what_that_risks(self):
         self.assert_says(self.init("a", options=["--storage", "none"]), 0, "Storage is off")

@@ -80,6 +80,14 @@ class Doctor(SystemTest):
         self.assertEqual((list(obstacles), self.calls_in_the_way(report)), (["processes"], ["fork"]))
         self.assertEqual(self.examine(*client, "--", "redis-server", "--protected-mode", "no", "--save", "")[1], {})
 
+    def test_so_does_the_doctors_own_request(self):  # bug 1213
+        report, obstacles = self.examine("--folder", "/tmp", "--", "redis-server", "--protected-mode", "no")
+        self.assertEqual((list(obstacles), self.calls_in_the_way(report)), (["processes"], ["fork"]))
+
+    def test_a_server_may_listen_long_before_it_accepts(self):  # bug 1213
+        server = "import socket, time; s = socket.create_server(('', 80)); time.sleep(3); c = s.accept(); s.accept()"
+        self.assertEqual(self.examine("--seconds", "40", "--", "/usr/bin/python3", "-c", server)[1], {})
+
     def test_a_client_that_fails_is_an_obstacle_and_the_missing_settings_are_named(self):
         server = ["--", "/usr/bin/python3", "-c", NEEDS_PEERS]
         self.assertEqual(self.examine(*server)[1], {})

@@ -180,5 +180,5 @@ class Limits(SystemTest):
             in_mib = gauge["unit"] == "bytes"
             usual = f"{gauge['limit'] // MIB:,} MiB" if in_mib else f"{gauge['limit']:,}"
             expected[name] = (f"`{gauge['setting']}`" if gauge["setting"] else "none", usual)
-        expected["machine_memory"] = ("none", "the machine's")
+        expected["machine_memory"] = expected["disk"] = ("none", "the machine's")
         self.assertEqual({name: tuple(rest) for name, *rest in rows}, expected)

@@ -72,6 +72,7 @@ std::string as_json(const Report& report) {
              {"machine", json_of(report.machine)},
              {"server", json_of(report.server)},
              {"refused_calls", refused},
+             {"data_folders", report.data_folders},
              {"server_output", report.server_output},
              {"timing",
               {{"profile", timing.fast_fits ? "fast" : "default"},

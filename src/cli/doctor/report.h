@@ -38,7 +38,8 @@ struct Report {
   Findings server;
   Timing timing;
   std::vector<RefusedCall> refused_calls;
-  std::string server_output;  // its end
+  std::vector<std::string> data_folders;  // that it reads as it serves, and that are no volumes
+  std::string server_output;              // its end
 };
 
 std::string as_text(const Report& report);

@@ -18,6 +18,13 @@ size_t count_new_processes(const launch::GuestProcess& guest) {
   return std::ranges::count_if(guest.remarks().refusals, &launch::Remarks::Refusal::makes_process);
 }
 
+// Redis forks for a snapshot only once a key has changed, and refuses all writes when that fails.
+std::string_view usual_request(const Plan& plan) {
+  const std::string program = std::filesystem::path(plan.guest.command.front()).filename();
+  const bool is_redis = program.starts_with("redis-") || program.starts_with("valkey-");
+  return is_redis && plan.client.empty() ? "SET abreast-doctor 1\r\n" : "";
+}
+
 // What keeps the server from running, if anything does.
 std::optional<Finding> failure_of(const Trial& trial, const Plan& plan) {
   if (auto why = trial.process().unprotectable()) {
@@ -48,11 +55,12 @@ Finding judge_connection(const launch::GuestProcess& guest, const Plan& plan) {
   if (!guest.has_accepted()) {
     return {"listening", Grade::kObstacle,
             fmt::format("The server listens on port {}, but did not accept a connection.",
-                        guest.listening_port())};
+                        guest.listening_port()),
+            "If it is only slow to start, give it longer with --seconds."};
   }
   return {"listening", Grade::kGood,
           fmt::format("It accepted a connection on port {}.", guest.listening_port()),
-          plan.client.empty()
+          plan.client.empty() && usual_request(plan).empty()
               ? "It was sent no request. To see what requests make it do, give --client."
               : ""};
 }
@@ -105,6 +113,12 @@ void judge_destinations(const launch::GuestProcess& guest, Grade grade, Findings
                       fmt::format("Add {} to outbound.allow.", fmt::join(peers, ", "))});
 }
 
+Finding judge_data(const std::vector<std::string>& folders) {
+  return {"data", Grade::kWarning,
+          "The server reads the machine's files as it serves, and each machine has its own copy.",
+          fmt::format("Add \"{}\" to guest.volumes.", fmt::join(folders, "\", \""))};
+}
+
 Finding try_housekeeping(Trial& trial) {
   trial.skip(kSkipped);
   if (count_new_processes(trial.process()) > 0) {
@@ -142,6 +156,8 @@ void run_server(Trial& trial, const Plan& plan, Findings& findings) {
   trial.run_for(kSettleWithin);
   if (trial.listening()) {
     trial.connect();
+    trial.run_until_accepted();  // some listen long before they have started
+    if (!usual_request(plan).empty()) trial.say(usual_request(plan));
     trial.run_for(kConnectedFor);
     trial.cut();
     trial.hang_up();
@@ -167,6 +183,8 @@ void check_server(const Plan& plan, Report& report) {
     for (const std::string& advice : remarks.advice) {
       report.server.push_back({"advice", Grade::kWarning, advice});
     }
+    report.data_folders = remarks.data_folders;
+    if (!report.data_folders.empty()) report.server.push_back(judge_data(report.data_folders));
     // Which of its refusals a server gave up over can't be known, so all are suspects.
     bool gave_up = !trial.process().has_accepted() && !trial.process().unprotectable();
     gave_up |= std::ranges::any_of(report.server, [](const Finding& each) {

@@ -49,6 +49,10 @@ void Trial::run_until_listening() {
   run_until(Clock::now() + patience_, [&] { return listening_; });
 }
 
+void Trial::run_until_accepted() {
+  run_until(Clock::now() + patience_, [&] { return process_.has_accepted(); });
+}
+
 void Trial::run_for(Duration duration) {
   run_until(Clock::now() + duration, [] { return false; });
 }
@@ -88,7 +92,8 @@ void Trial::skip(Duration duration) {
   }
 }
 
-void Trial::send(uint8_t flags) {
+void Trial::send(uint8_t flags, std::string_view text) {
+  const Buffer payload(text.begin(), text.end());
   Buffer packet;
   wire::append_packet(packet, {.source = kClientAddress,
                                .destination = service_,
@@ -97,8 +102,9 @@ void Trial::send(uint8_t flags) {
                                .sequence = client_next_,
                                .ack = server_next_,
                                .flags = flags,
-                               .window = UINT16_MAX});
-  if (flags != wire::kAck) client_next_ = client_next_ + 1;
+                               .window = UINT16_MAX,
+                               .payload = payload});
+  client_next_ = client_next_ + (flags != wire::kAck ? 1 : payload.size());
   run_batch(0, packet);
 }
 

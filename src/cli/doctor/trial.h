@@ -1,4 +1,4 @@
-// One guest, run in real time without a network. One client is made up, and says nothing.
+// One guest, run in real time without a network. One client is made up.
 #pragma once
 
 #include <map>
@@ -23,12 +23,14 @@ class Trial {
 
   // Runs the batches that the guest asks for. The first stops as soon as the server listens.
   void run_until_listening();
+  void run_until_accepted();
   void run_for(Duration duration);
   // Runs one that ends in a park, as for a checkpoint.
   void cut() { run_batch(wire::Batch::kCut); }
 
   // These run a batch or two.
   void connect();
+  void say(std::string_view request) { send(wire::kAck, request); }
   void hang_up();
   // Passes packets both ways, until the client ends.
   void serve(Client& client);
@@ -48,7 +50,7 @@ class Trial {
   void run_until(Time end, Done done);
   void run_batch(uint8_t flags = 0, Bytes packet = {});
   int64_t stamp_ns() const;
-  void send(uint8_t flags);
+  void send(uint8_t flags, std::string_view text = {});
   void read_until(wire::RecordKind last);
   void take(Bytes record);
   void take_packet(const wire::OutPacket& header, wire::Segment segment);

@@ -63,6 +63,8 @@ void for_each_gauge(const MachineStatus& machine, Visit visit) {
   }
   constexpr guest::LimitRow kMachineMemory{.name = "machine_memory", .unit = guest::kMib};
   if (machine.machine_memory.limit != 0) visit(kMachineMemory, machine.machine_memory);
+  constexpr guest::LimitRow kDisk{.name = "disk", .unit = guest::kMib};
+  if (machine.disk.limit != 0) visit(kDisk, machine.disk);
 }
 
 // Its arguments and its environment may hold a password.
@@ -108,6 +110,8 @@ std::vector<std::string> advice_of(const replica::Status& status, const MachineS
 
 Json status_fields(const replica::Status& status, const MachineStatus& machine) {
   const std::optional<replica::Record>& record = status.record;
+  std::vector<std::string> risks = risks_of(status);
+  std::ranges::copy(machine.risks, std::back_inserter(risks));
   Json refused = Json::array();
   for (const auto& [call, reason, count] : machine.remarks.refusals) {
     refused.push_back({{"call", call}, {"reason", reason}, {"count", count}});
@@ -151,7 +155,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"refused_calls", refused},
               {"limits", limit_fields(machine)},
               {"advice", advice_of(status, machine)},
-              {"risks", risks_of(status)},
+              {"risks", risks},
               {"storage", storage_fields(status.storage)},
               {"has_unsaved_order", status.has_unsaved_order},
               {"uses_input_log", status.uses_input_log},

@@ -17,8 +17,10 @@ struct MachineStatus {
   launch::Remarks remarks;
   guest::Neglect neglect = guest::Neglect::kNone;
   std::vector<std::string> advice;  // of the machine's own, beside the guest's
+  std::vector<std::string> risks;   // beside the service's
   guest::Gauges gauges{};
   guest::Gauge machine_memory;
+  guest::Gauge disk;
   uint64_t batched_protects = 0;
   uint64_t resync_done_bytes = 0;
   uint64_t resync_total_bytes = 0;

@@ -170,7 +170,7 @@ void create_record(const config::Config& config, const std::optional<std::string
   std::filesystem::create_directories(permit.parent_path(), ignored);
   std::ofstream file(permit);
   file << record.lineage << ' ' << config.service.name;
-  for (const launch::Volume& volume : volumes_of(config)) {
+  for (const launch::Volume& volume : volumes_at(config.guest.volumes)) {
     if (launch::has_names(volume)) file << ' ' << volume.path;
   }
   if (!(file << std::endl)) throw Error(fmt::format("Cannot write {}.", permit.string()));
@@ -188,7 +188,7 @@ std::optional<Permit> read_permit(const config::Config& config) {
 }
 
 void refuse_hidden_volumes(const config::Config& config, const Permit& permit) {
-  for (const launch::Volume& volume : volumes_of(config)) {
+  for (const launch::Volume& volume : volumes_at(config.guest.volumes)) {
     if (std::ranges::count(permit.filled_volumes, volume.path) == 0 || launch::has_names(volume))
       continue;
     throw Error(fmt::format(

@@ -49,10 +49,8 @@ struct Talk {
   std::stop_token stop;
 };
 
-}  // namespace
-
-launch::GuestFiles fetch_files(const config::Link& link, const std::string& address,
-                               const std::string& name, const std::stop_token& stop) {
+Talk ask(const config::Link& link, const std::string& address, const std::string& name,
+         const std::stop_token& stop) {
   const io::TlsContext context(link);
   Descriptor socket =
       io::start_connecting(config::SocketAddress::parse(address).value_or(config::SocketAddress{}));
@@ -62,6 +60,14 @@ launch::GuestFiles fetch_files(const config::Link& link, const std::string& addr
   talk.until(POLLIN, [&] { return talk.stream.handshake(); });
   talk.say(bytes_of(io::Greeting{.channel = io::kFilesChannel}));
   talk.say(name);
+  return talk;
+}
+
+}  // namespace
+
+launch::GuestFiles fetch_files(const config::Link& link, const std::string& address,
+                               const std::string& name, const std::stop_token& stop) {
+  Talk talk = ask(link, address, name, stop);
   launch::GuestFiles files;
   for (std::string path; !(path = talk.hear_text()).empty();) {
     Buffer bytes;
@@ -72,10 +78,16 @@ launch::GuestFiles fetch_files(const config::Link& link, const std::string& addr
   return files;
 }
 
+std::optional<replica::ServiceDescription> fetch_description(const config::Link& link,
+                                                             const std::string& address) {
+  return replica::decode_description(ask(link, address, "", {}).hear_text());
+}
+
 void serve_files(io::TlsStream stream, const launch::FileStore& store,
-                 const std::stop_token& stop) {
+                 const replica::ServiceDescription& service, const std::stop_token& stop) {
   Talk talk{std::move(stream), stop};
   const std::string name = std::filesystem::path(talk.hear_text()).filename();
+  if (name.empty()) return talk.say(replica::encode_description(service));
   for (const launch::GuestFile& file : store.find(name).value_or(launch::GuestFiles{})) {
     talk.say(file.path());
     for (size_t at = 0; at < file.bytes().size(); at += kPartBytes)

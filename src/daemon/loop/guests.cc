@@ -94,6 +94,7 @@ void Guests::prepare(const replica::NextGuest& next, Options options,
   discard_next();
   next_ = std::make_shared<One>();
   next_->release = next.release;
+  options.last_volumes = present().volume_paths();
   // The present guest may be gone before the job is.
   Descriptor image(fcntl(present().image_fd(), F_DUPFD_CLOEXEC, 0));
   preparation_ = jobs_.add(JobThread::Job(
@@ -209,10 +210,12 @@ void Guests::thaw() {
 }
 
 void Guests::send_files(io::TlsStream stream) {
-  courier_.add(JobThread::Job(
-      [stream = std::move(stream), store = origin().store()](const std::stop_token& stop) mutable {
-        serve_files(std::move(stream), store, stop);
-      }));
+  const replica::ServiceDescription service{.fingerprint = present_->fingerprint(),
+                                            .mode = config_.service.mode};
+  courier_.add(JobThread::Job([stream = std::move(stream), store = origin().store(),
+                               service](const std::stop_token& stop) mutable {
+    serve_files(std::move(stream), store, service, stop);
+  }));
 }
 
 }  // namespace abreast::daemon

@@ -10,6 +10,7 @@
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/hold_up_log.h"
 #include "daemon/loop/limit_log.h"
+#include "daemon/loop/machine_advice.h"
 #include "daemon/loop/mount_advice.h"
 #include "daemon/loop/replica_process.h"
 #include "daemon/loop/settings.h"
@@ -323,13 +324,18 @@ Answer Loop::describe(bool with_histograms) {
       .log_lines_dropped = io::log_lines_dropped(),
       .guest_log_lines_dropped = environment_.guest().log_lines_dropped(),
       .capture_packets_dropped = capture_ ? capture_->packets_dropped() : 0};
+  std::ranges::copy(advice_on_settings(config_, machine.release, status.record),
+                    std::back_inserter(machine.advice));
+  machine.risks = risks_of_machine(config_, machine.remarks);
   return [status = std::move(status), machine = std::move(machine), with_histograms,
-          volumes = config_.guest.volumes, on_files = environment_.origin().adviser(),
+          volumes = config_.guest.volumes, storage = config_.storage,
+          on_files = environment_.origin().adviser(),
           updates = environment_.origin().updates()]() mutable {
     std::ranges::copy(on_files(), std::back_inserter(machine.advice));
     std::ranges::copy(advice_on_mounts(volumes), std::back_inserter(machine.advice));
     machine.outdated_files = updates->replaced().size();
     machine.machine_memory = config::machine_memory();
+    machine.disk = disk_room(storage, status.storage.stored_bytes, machine.image_bytes);
     return (with_histograms ? admin::measures_json : admin::status_json)(status, machine);
   };
 }

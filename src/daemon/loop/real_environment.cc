@@ -87,6 +87,7 @@ bool RealEnvironment::start_guest_on_files() {
   const Descriptor files = guest().hand_over_files();
   launch::GuestProcess::Options options = guest_options(config_, port_.mtu());
   options.last_files_fd = files.get();
+  options.last_volumes = guest().volume_paths();
   if (restart_watch_.is_as_configured()) guests_.set_release(release_as_configured(config_));
   // A machine that was sent a release's files has only its copies.
   const replica::Release& release = guests_.release();

@@ -3,11 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
+#include "daemon/loop/settings.h"
 
 namespace abreast::daemon {
 
 replica::Release release_in(const config::Guest& guest) {
-  return {.command = guest.command, .environment = guest.environment, .cores = guest.cores};
+  return {.command = guest.command,
+          .environment = guest.environment,
+          .cores = guest.cores,
+          .has_paths = true,
+          .logs = {guest.logs.begin(), guest.logs.end()},
+          .volumes = {guest.volumes.begin(), guest.volumes.end()}};
 }
 
 replica::Release release_as_configured(const config::Config& config) {
@@ -30,6 +36,9 @@ launch::GuestProcess::Options with_release(launch::GuestProcess::Options options
   options.environment = release.environment;
   options.cores = release.cores;
   if (!release.runtime.empty()) options.runtime = release.runtime;
+  if (!release.has_paths) return options;
+  options.logs.assign(release.logs.begin(), release.logs.end());
+  options.volumes = volumes_at({release.volumes.begin(), release.volumes.end()});
   return options;
 }
 

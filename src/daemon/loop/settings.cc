@@ -88,10 +88,10 @@ replica::Settings replica_settings(const config::Config& config) {
   return settings;
 }
 
-std::vector<launch::Volume> volumes_of(const config::Config& config) {
+std::vector<launch::Volume> volumes_at(const std::vector<config::Path>& paths) {
   std::vector<launch::Volume> volumes;
-  volumes.reserve(config.guest.volumes.size());
-  for (const config::Path& path : config.guest.volumes)
+  volumes.reserve(paths.size());
+  for (const config::Path& path : paths)
     volumes.push_back({path, io::disk_folder_of(launch::real_volume_path(path))});
   return volumes;
 }
@@ -109,7 +109,7 @@ launch::GuestProcess::Options guest_options(const config::Config& config, size_t
       .folder = guest.folder,
       .limits = config.limits,
       .logs = guest.logs,
-      .volumes = volumes_of(config),
+      .volumes = volumes_at(guest.volumes),
       .inject = guest.inject,
       .reports_draws = config.storage.mode == config::StorageMode::kLog,
       .runtime = runtime,

@@ -11,7 +11,7 @@ namespace abreast::daemon {
 inline constexpr size_t kMostMtuBytes = 1500;
 
 replica::Settings replica_settings(const config::Config& config);
-std::vector<launch::Volume> volumes_of(const config::Config& config);
+std::vector<launch::Volume> volumes_at(const std::vector<config::Path>& paths);
 launch::GuestProcess::Options guest_options(const config::Config& config,
                                             size_t mtu_bytes = kMostMtuBytes);
 io::PacketPort::Options port_options(const config::Config& config);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "guest/core/clock.h"
 #include "guest/core/machine.h"
 
 namespace abreast::guest {
@@ -21,6 +22,16 @@ void write_to_console(Bytes text) {
     if (count <= 0) return drop(text);
     text = text.subspan(count);
   }
+}
+
+bool await_room_in_logs() {
+  constexpr size_t kRoom = 2 * (kRingRecordOverhead + PATH_MAX) + kMaxLogWriteBytes;
+  const int64_t until_ns = real_time_ns() + kSecond;
+  while (!machine().log_writes.has_room(kRoom)) {
+    if (real_time_ns() > until_ns) return false;
+    pause_briefly();
+  }
+  return true;
 }
 
 void write_to_log(std::string_view path, Bytes text) {

@@ -14,5 +14,7 @@ namespace abreast::guest {
 void write_to_console(Bytes text);
 // Has the host append to one of guest.logs, and create it if need be.
 void write_to_log(std::string_view path, Bytes text);
+// Only for a guest that has yet to start. False if the largest write finds no room within a second.
+bool await_room_in_logs();
 
 }  // namespace abreast::guest

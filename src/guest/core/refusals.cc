@@ -55,6 +55,8 @@ void begin_serving() {
   if (!serving) serving = true;  // a store each time would dirty the page
 }
 
+bool has_begun_serving() { return serving; }
+
 long refuse(const char* call, const char* reason, int error) {
   Remark remark{.text = sentence_of("%s", reason)};
   std::snprintf(remark.call.data(), remark.call.size(), "%s", call);

@@ -16,6 +16,7 @@ long refuse(const char* call, const char* reason, int error);
 // From the server's first connection on, whether accepted or dialled. Until then it has told nobody
 // anything, and so holds nothing that could be lost.
 void begin_serving();
+bool has_begun_serving();
 
 // Ends a guest that has served nobody, and its host with it. `reason` is a clause about the server.
 [[noreturn]] void give_up(std::string_view reason);

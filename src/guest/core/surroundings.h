@@ -2,7 +2,8 @@
 //
 // The runtime goes by this copy and never by Control, so that a checkpoint has all that the batches
 // after it will see. A guest takes its own machine's with its first batch after each park, and that
-// batch is not logged if they differ. A replay keeps the checkpoint's: journal/a-replay-is-exact.md.
+// batch is not logged if they differ. A replay keeps the checkpoint's:
+// journal/a-replay-is-exact.md.
 #pragma once
 
 #include "guest/control.h"

@@ -13,6 +13,7 @@
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/access.h"
 #include "guest/filesystem/changes.h"
+#include "guest/filesystem/data_files.h"
 #include "guest/filesystem/devices.h"
 #include "guest/filesystem/disk/disk.h"
 #include "guest/filesystem/folder.h"
@@ -63,6 +64,7 @@ long open_machines_file(const Place& place, int flags) {
   if (is_writing(flags)) return refuse_change("open", folder_of(place.path.view()));
   HeldNode node;
   if (long failure = disk::open(place.path, place.node, node)) return failure;
+  if (is_machines_file(place)) data_files::note_open(place.path.view());
   return open_regular_file(*node, flags);
 }
 

@@ -11,7 +11,7 @@ namespace abreast::guest::volumes {
 // `take_state` is given each block of state_records.h's that comes with them.
 void fill(void (*take_state)(Bytes));
 
-// In the order of guest.volumes. Null beyond the last. A root is never removed or renamed.
+// Null beyond the last. A root is never removed or renamed.
 Node* root(size_t index);
 bool is_root(const Node& node);
 // Whether `folder` is a volume, or lies in one.

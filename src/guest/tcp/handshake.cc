@@ -51,7 +51,8 @@ void take_syn(Connection& connection, const Segment& syn) {
 }  // namespace
 
 uint16_t own_mss() {
-  return std::min<size_t>(kMostMss, surroundings().mtu_bytes - wire::kIpHeaderBytes - kTcpHeaderBytes);
+  return std::min<size_t>(kMostMss,
+                          surroundings().mtu_bytes - wire::kIpHeaderBytes - kTcpHeaderBytes);
 }
 
 void answer_syn(Connection& connection, const Segment& syn) {

@@ -73,6 +73,16 @@ std::string log_names(const std::vector<std::filesystem::path>& logs) {
   return names;
 }
 
+std::string dropped_names(const std::vector<std::string>& last,
+                          const std::vector<std::string>& wanted) {
+  std::string names;
+  for (const std::string& path : last) {
+    if (std::ranges::count(wanted, path) == 0) names.append(path).push_back(0);
+  }
+  if (names.size() >= guest::kMaxLogNameBytes) throw Error("Remove fewer volumes at a time.");
+  return names;
+}
+
 // The guest may have written anything there.
 std::string printable(std::span<const char> text) {
   std::string copy(text.begin(), text.end());
@@ -125,8 +135,16 @@ GuestProcess::GuestProcess(const Options& options)
   control_->is_given_files = is_restart || !layout.volumes.empty() ? 1 : 0;
   control_->drops_store = options.drops_store ? 1 : 0;
   control_->is_from_store = is_restart ? 1 : 0;
-  const Descriptor volumes =
-      is_restart ? Descriptor() : offer(layout.volumes, find_user(options.user));
+  const std::vector<std::string> last_volumes =
+      is_restart ? options.last_volumes.value_or(volume_paths_) : std::vector<std::string>{};
+  std::vector<Volume> from_disk = layout.volumes;
+  std::erase_if(from_disk, [&](const Volume& volume) {
+    return std::ranges::count(last_volumes, volume.path.string()) != 0;
+  });
+  const Descriptor volumes = offer(std::move(from_disk), find_user(options.user));
+  const Descriptor added = is_restart && volumes ? copy_for_guest(volumes.get()) : Descriptor();
+  control_->added_volumes_fd = std::max(added.get(), 0);
+  std::ranges::copy(dropped_names(last_volumes, volume_paths_), control_->dropped_volumes.begin());
   std::array<int, 2> ends{};
   or_throw(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "create a socket");
   files_reader_ = Descriptor(ends[0]);
@@ -161,7 +179,8 @@ GuestProcess::GuestProcess(const Options& options)
                            .wake = wake_.fd(),
                            .volumes = is_restart ? options.last_files_fd : volumes.get(),
                            .hand_over = files_writer.get(),
-                           .adopted_image = adopted.get()},
+                           .adopted_image = adopted.get(),
+                           .added_volumes = added.get()},
                           does_without_folder ? "/" : options.folder);
   if (adopted) first_image_ = std::exchange(*image_, std::move(adopted));
   pid_ = spawned.pid;
@@ -315,6 +334,9 @@ Remarks GuestProcess::remarks() const {
       remarks.refusals.push_back({call, printable(remark.text), control_->refusal_counts[place]});
     }
   }
+  const auto& [folder_count, folders] = control_->data_folders;
+  for (const auto& path : std::span(folders).first(std::min<size_t>(folder_count, folders.size())))
+    remarks.data_folders.push_back(printable(path));
   return remarks;
 }
 

@@ -59,6 +59,7 @@ struct Remarks {
 
   std::vector<Refusal> refusals;
   std::vector<std::string> advice;
+  std::vector<std::string> data_folders;  // see guest/filesystem/data_files.h
 };
 
 // A signal from another process, which the guest has dropped.
@@ -79,6 +80,7 @@ class GuestProcess {
     std::vector<std::filesystem::path> logs;            // files, or folders of them
     std::vector<Volume> volumes;
     int last_files_fd = -1;  // from another's hand_over_files(), in the place of the disk's volumes
+    std::optional<std::vector<std::string>> last_volumes;  // that one's, if they may be others
     bool drops_store = false;  // the server gets no descriptor that the last build has stored
     int image_fd = -1;         // another guest's, which is this one's too from its first park on
     Inject inject = Inject::kNone;
@@ -135,6 +137,7 @@ class GuestProcess {
   // Those since the last call, each number once.
   std::vector<StraySignal> take_stray_signals();
 
+  const std::vector<std::string>& volume_paths() const { return volume_paths_; }
   Remarks remarks() const;
   // Of its standard output and error, and of its logs.
   uint64_t log_lines_dropped() const;

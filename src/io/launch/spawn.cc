@@ -206,7 +206,9 @@ Spawned spawn(const GuestProcess::Options& options, const ProcessorMask& process
   std::future<GuestFiles> files;  // it waits for its thread, which `to_tracer` must end first
   Descriptor to_tracer(ends[1]);
   std::vector<int> inherited = loading.inherited_fds();
-  if (shared.adopted_image >= 0) inherited.push_back(shared.adopted_image);
+  for (const int fd : {shared.adopted_image, shared.added_volumes}) {
+    if (fd >= 0) inherited.push_back(fd);
+  }
   const int program_fd = loading.program_fd();
   files =
       std::async(std::launch::async, [&] { return follow_child(loading, to_child, is_of_copies); });

@@ -13,6 +13,7 @@ struct SharedDescriptors {
   int volumes;  // or -1
   int hand_over;
   int adopted_image;  // or -1. It is from copy_for_guest()
+  int added_volumes;  // likewise
 };
 
 struct Spawned {

@@ -17,6 +17,12 @@ static std::string what_to_copy(std::string_view ours, std::string_view theirs) 
                      ours.substr(0, slash));
 }
 
+bool Release::can_stand_for(const Release& wanted) const {
+  if (id != wanted.id || wanted.command.empty()) return id == wanted.id;
+  return wanted.has_paths ? *this == wanted
+                          : Release{id, command, environment, cores, runtime} == wanted;
+}
+
 bool runtimes_differ(const Fingerprint& one, const Fingerprint& other) {
   return one.hashes.contains(kRuntimesPhrase) && other.hashes.contains(kRuntimesPhrase) &&
          one.hashes.at(kRuntimesPhrase) != other.hashes.at(kRuntimesPhrase);

@@ -22,10 +22,12 @@ struct Release {
   std::vector<std::string> environment;
   uint64_t cores = 1;
   std::string runtime;  // a path, or empty for each machine's usual one
+  // An earlier release of Abreast names neither, and each machine's settings then hold.
+  bool has_paths = false;
+  std::vector<std::string> logs;
+  std::vector<std::string> volumes;
 
-  bool can_stand_for(const Release& wanted) const {
-    return id == wanted.id && (wanted.command.empty() || *this == wanted);
-  }
+  bool can_stand_for(const Release& wanted) const;
   bool operator==(const Release&) const = default;
 };
 
