@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "protocol/store/journal.h"
+#include "protocol/store/store.h"
 
 namespace abreast::daemon {
 

@@ -23,6 +23,8 @@ ImageThread::ImageThread(Setup setup, Role role, uint64_t epoch, bool switched_o
       spin_(setup.spin),
       store_(setup.store),
       journal_(setup.journal),
+      journals_(setup.journals),
+      plan_(std::move(setup.plan)),
       news_(kMaxQueued, &setup.doorbell) {
   if (setup.bulk) link_.emplace(std::move(*setup.bulk), std::move(setup.parallel), pool_);
   // Where memory is short, a join had better fail at once. But a lone primary must go on saving.
@@ -72,6 +74,8 @@ void ImageThread::start(Role role, uint64_t epoch, bool switched_over) {
     checkpoint::PageHashKey key;
     ABREAST_CHECK(RAND_priv_bytes(key.data(), key.size()) == 1);
     sender_.emplace(std::move(setup), key, random_number(), verdicts_ != nullptr);
+  } else if (role == Role::kLoader && journals_ != nullptr) {
+    loader_.emplace(std::move(setup), *journals_, plan_);
   } else if (role == Role::kLoader) {
     loader_.emplace(std::move(setup), *store_, *journal_);
   } else {

@@ -36,9 +36,12 @@ class ImageThread {
     Verdicts* verdicts = nullptr;  // if checkpoints are to be verified
     bool backup_runs = true;       // between checkpoints, from its first on
     Duration spin{};
-    const Doorbell& doorbell;       // rung when there is news
-    store::Store* store = nullptr;  // these two for a loader
+    const Doorbell& doorbell;  // rung when there is news
+    // For a loader: these two, or else the image's `journals` and perhaps a plan.
+    store::Store* store = nullptr;
     store::Journal* journal = nullptr;
+    store::Journals* journals = nullptr;
+    std::optional<store::LoadPlan> plan;
   };
 
   struct Command {
@@ -99,6 +102,8 @@ class ImageThread {
   ThreadPool pool_{spin_};
   store::Store* const store_;
   store::Journal* const journal_;
+  store::Journals* const journals_;
+  const std::optional<store::LoadPlan> plan_;
   std::optional<TlsImageLink> link_;
   checkpoint::NoLink no_link_;
   std::optional<Verifier> verifier_;

@@ -19,12 +19,13 @@ void ChangedLines::hand_to(Sink& sink, const Image& image) {
 }
 
 void append_delta(const Image& image, Writes writes, DeltaWriter& delta, PageList* rewritten,
-                  Share share, ChangedLines* changed) {
+                  Share share, ChangedLines* changed, OldLines* old) {
   compare_pages(image, writes, share, [&](size_t index, LineMask lines) {
     if (lines == 0) return;
     PageNumber page = writes.pages[index];
     uint8_t* shadow = image.shadow_page(page);
     const uint8_t* live = image.live_page(page);
+    if (old != nullptr) old->save(page, lines, shadow);
     if (rewritten != nullptr && std::popcount(lines) >= kLinesOfRewrittenPage) {
       copy_lines(shadow, live, lines);
       if (changed != nullptr) changed->add(page, lines);

@@ -33,9 +33,10 @@ struct ChangedLines {
 //
 // If there is a list of `rewritten` pages, those that changed nearly all over go there instead. The
 // caller must then get them across some other way. All that changes is listed in `changed`, if
-// given.
+// given, and saved in `old` likewise.
 void append_delta(const Image& image, Writes writes, DeltaWriter& delta,
-                  PageList* rewritten = nullptr, Share share = {}, ChangedLines* changed = nullptr);
+                  PageList* rewritten = nullptr, Share share = {}, ChangedLines* changed = nullptr,
+                  OldLines* old = nullptr);
 
 // Adds the shadow's pages whole, for a backup whose shadow may hold anything.
 void append_replacements(const Image& image, Pages pages, DeltaWriter& delta);

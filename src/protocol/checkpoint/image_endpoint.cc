@@ -68,6 +68,15 @@ ImageEndpoint::Wait ImageEndpoint::step_sink(Time now, Wait wait) {
 }
 
 void ImageEndpoint::prepare_shadow(const Extents& extents, bool joining) {
+  if (OldLines* old = old_lines()) {
+    const Image image = tracker_.image();
+    for (const auto [first, end] : without(tracker_.shadow_log().extents(), extents)) {
+      for (PageNumber page = first; page < end; ++page) {
+        const uint8_t* bytes = image.shadow_page(page);
+        if (!is_zeros(bytes)) old->save(page, kAllLines, bytes);
+      }
+    }
+  }
   tracker_.prepare_for_resync(extents, joining);
   if (sink_ != nullptr) sink_->keep_only(extents);
 }

@@ -98,6 +98,8 @@ class ImageEndpoint {
   static void require_of_peer(bool sound);
   // Gives the sink its turn, if there is one, and `wait` as far as that allows.
   Wait step_sink(Time now, Wait wait);
+  bool sink_writes() const { return sink_ != nullptr && sink_->writes(); }
+  OldLines* old_lines() const { return sink_ != nullptr ? sink_->old_lines() : nullptr; }
   // As Tracker::prepare_for_resync().
   void prepare_shadow(const Extents& extents, bool joining);
   void tell(ImageEvent event) { news_.push_back({event, checkpoint_}); }

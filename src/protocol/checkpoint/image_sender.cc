@@ -410,12 +410,12 @@ bool ImageSender::is_behind(Time now) {
 }
 
 // Only the connections that differ wait for this, and everyone waits for whatever it leaves. But
-// with a sink everyone waits for both.
+// with a sink that writes, everyone waits for both.
 void ImageSender::start_shrinking(Time now) {
   window_.reset();
   alert_until_ = now + kCutComesWithin;
   state_ = State::kShrinking;
-  if (tracker_.can_hurry_for_cut() && !twin_rests_ && (sink_ == nullptr || checkpoint_ == 1)) {
+  if (tracker_.can_hurry_for_cut() && !twin_rests_ && (!sink_writes() || checkpoint_ == 1)) {
     send(Kind::kPrepare);
     tracker_.prepare_for_cut();
     give_up_at_ = now + std::max(kMaxWaitForGuests, round_trip_ / 2);
@@ -579,21 +579,25 @@ void ImageSender::send_changes(Writes part) {
   ABREAST_CHECK(state_ != State::kProving && state_ != State::kEnding);
   if (state_ == State::kStarting) return copy_changes(part);
   const Image image = tracker_.image();
+  const bool notes = sink_writes();
+  OldLines* const old = old_lines();
   send_part(part.pages, [&](Share share, Gathered& gathered) {
     append_delta(image, part, gathered.writer, &gathered.whole, share,
-                 sink_ != nullptr ? &gathered.changed : nullptr);
+                 notes ? &gathered.changed : nullptr, old);
   });
-  if (sink_ != nullptr) tell_sink();
+  if (notes) tell_sink();
 }
 
 // Nobody is sent these. A warm joiner will be found to lack them.
 void ImageSender::copy_changes(Writes writes) {
   const Pages part = writes.pages;
   const Image image = tracker_.image();
+  OldLines* const old = old_lines();
   setup_.pool.run(part.size(), [&](Share share) {
     compare_pages(image, writes, share, [&](size_t index, LineMask lines) {
       if (lines == 0) return;
       const PageNumber page = part[index];
+      if (old != nullptr) old->save(page, lines, image.shadow_page(page));
       ChangedLines& changed = gathered_[share.worker].changed;
       for_each_line(lines, [&](size_t at) {
         changed.words.push_back(

@@ -17,6 +17,8 @@ Restorer::Restorer(const Image& image, WorkerPool& pool, ShadowLog* log, Sink* s
 
 bool Restorer::apply(const std::vector<Bytes>& parts) {
   if (!read(parts)) return false;
+  OldLines* const old = old_lines();
+  Sink* const notes = sink_ != nullptr && sink_->writes() ? sink_ : nullptr;
   pool_.run(changes_.size(), [&](Share share) {
     differing_.begin(share);
     const size_t ahead = kPagesAhead * share.workers;
@@ -25,7 +27,7 @@ bool Restorer::apply(const std::vector<Bytes>& parts) {
         image_.prefetch(changes_[index].page, changes_[index].lines);
       }
       if (index >= ahead && share.has(changes_[index - ahead].page)) {
-        differing_.add(share, apply_change(changes_[index - ahead]));
+        differing_.add(share, apply_change(changes_[index - ahead], old));
       }
     }
   });
@@ -34,9 +36,9 @@ bool Restorer::apply(const std::vector<Bytes>& parts) {
     const PageChange& change = changes_[index];
     set_stale(change.page, differing_.take(change.page), change.replaces ? 0 : ~change.lines);
     note_change(change.page, change.replaces ? kAllLines : change.lines, change.replaces);
-    if (sink_ == nullptr || change.replaces) continue;
+    if (notes == nullptr || change.replaces) continue;
     change.list_words(words_);
-    sink_->note(change.page, change.lines, words_);
+    notes->note(change.page, change.lines, words_);
   }
   return true;
 }
@@ -74,9 +76,10 @@ bool Restorer::read(const std::vector<Bytes>& parts) {
   return true;
 }
 
-LineMask Restorer::apply_change(const PageChange& change) const {
+LineMask Restorer::apply_change(const PageChange& change, OldLines* old) const {
   uint8_t* live = image_.live_page(change.page);
   uint8_t* shadow = image_.shadow_page(change.page);
+  if (old != nullptr) old->save(change.page, change.replaces ? kAllLines : change.lines, shadow);
   change.apply(shadow);
   if (change.replaces) return differing_lines(live, shadow);
   LineMask differing = 0;
@@ -98,6 +101,7 @@ std::optional<PageList> Restorer::judge_hashes(Bytes hashes, const PageHashKey& 
   }
   std::vector<std::optional<LineMask>> differing(parsed.size());
   std::vector<uint8_t> was_written(parsed.size());
+  OldLines* const old = old_lines();
   pool_.run(parsed.size(), [&](Share share) {
     PageHasher hash_of(key);
     for (size_t index = 0; index < parsed.size(); ++index) {
@@ -110,6 +114,7 @@ std::optional<PageList> Restorer::judge_hashes(Bytes hashes, const PageHashKey& 
         continue;
       }
       // The guest may be running, so it is the copy that must match. A wrong one gets replaced.
+      if (old != nullptr) old->save(page, kAllLines, shadow);
       std::memcpy(shadow, live, kPageBytes);
       was_written[index] = 1;
       if (hash_of(shadow) == hash) differing[index] = 0;

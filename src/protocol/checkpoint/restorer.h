@@ -51,7 +51,8 @@ class Restorer {
 
   bool read(const std::vector<Bytes>& parts);
   // Gives those of its lines that now differ, or of the whole page if it replaces it.
-  LineMask apply_change(const PageChange& change) const;
+  LineMask apply_change(const PageChange& change, OldLines* old) const;
+  OldLines* old_lines() const { return sink_ != nullptr ? sink_->old_lines() : nullptr; }
   void prepare_to_note(const PageChange& change) const;
   // A page whose hash has come is logged whole, though it may have stayed as it was.
   void note_change(PageNumber page, LineMask lines, bool was_replaced);

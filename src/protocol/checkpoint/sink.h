@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "protocol/checkpoint/extent.h"
+#include "protocol/checkpoint/old_lines.h"
 #include "protocol/checkpoint/words.h"
 
 namespace abreast::checkpoint {
@@ -14,6 +15,14 @@ class Sink {
  public:
   virtual ~Sink() = default;
 
+  // Whether it writes checkpoints somewhere just now. If not, it needs no notes, and no output
+  // waits for it. Only commit() and step() change that.
+  virtual bool writes() const { return true; }
+  // If it has any, each line must be saved there before it changes. They last until the next call
+  // of commit() or step().
+  virtual OldLines* old_lines() { return nullptr; }
+  // What the shadow is given next doesn't lead on from its last checkpoint, as in a join.
+  virtual void break_off() {}
   // The shadow has become zeros outside `extents`. A new sink takes it to hold anything inside.
   virtual void keep_only(const Extents& extents) = 0;
   // Those lines of the shadow have changed. `words` is empty, or says where in each of them.

@@ -24,12 +24,17 @@ class TestImage final : public Tracker {
   Image image() const override { return image_; }
   Extents existing() const override {
     Extents extents;
-    for (PageNumber page : existing_) extents.push_back({page, page + 1});
+    for (PageNumber page = 0; page < image_.pages(); ++page) {
+      if (existing_.contains(page) || !is_zeros(image_.live_page(page)))
+        extents.push_back({page, page + 1});
+    }
     return extents;
   }
   Extents restart(const std::function<void()>& /*between_steps*/) override { return existing(); }
   void stop_tracking() override { leftovers().reset(); }
-  void prepare_for_resync(const Extents& /*extents*/, bool /*joining*/) override {
+  void prepare_for_resync(const Extents& extents, bool /*joining*/) override {
+    for (const Extent& gap : without({{0, static_cast<PageNumber>(image_.pages())}}, extents))
+      std::ranges::fill(gap.in(shadow_), 0);
     is_preparing = true;
   }
   void end_resync() override { is_preparing = false; }

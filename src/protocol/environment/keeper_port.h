@@ -47,7 +47,7 @@ class KeeperPort {
   // its way there. A keeper that is whole stays so. With the same address, only the term changes.
   virtual void start_keeping(const std::string& /*address*/, const store::Term& /*term*/) {}
   virtual void stop_keeping() {}
-  // Whether the tail is being made a whole log. Once it has half an image it is, in any case.
+  // Whether the tail is being made a whole log. It is anyway, once it is larger than the image.
   virtual void grow_tail(bool /*grows*/) {}
   virtual store::KeptStatus kept_status() { return {}; }
 

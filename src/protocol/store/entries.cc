@@ -108,10 +108,31 @@ void append_connections(Buffer& body, const Connections& connections) {
   append_entry(body, Tag::kResets, bytes_of_all(std::vector(resets.begin(), resets.end())));
 }
 
+void append_manifest(Buffer& body, const Manifest& manifest) {
+  if (manifest.replaces_table) append_entry(body, Tag::kClearTable, {});
+  if (!manifest.rows.empty()) append_rows(body, manifest.rows);
+  if (!manifest.resets.empty()) append_entry(body, Tag::kResets, bytes_of_all(manifest.resets));
+}
+
+size_t whole_entries_bytes(Bytes bytes) {
+  for (Reader reader(bytes);;) {
+    const size_t whole = bytes.size() - reader.rest().size();
+    const std::optional<EntryHeader> header = reader.take<EntryHeader>();
+    if (!header || !reader.take_bytes(header->value_bytes)) return whole;
+  }
+}
+
 void Connections::add(const Reset& reset) {
   resets.push_back(reset);
   while (resets.size() > kMaxResets || resets.front().stamp_ns < reset.stamp_ns - kResetsAreKeptNs)
     resets.pop_front();
+}
+
+void Manifest::replace_table(const Connections& connections) {
+  replaces_table = true;
+  rows.clear();
+  for (const auto& [tuple, row] : connections.table) rows.push_back(row);
+  resets.assign(connections.resets.begin(), connections.resets.end());
 }
 
 void apply_row(const Row& row, Table& table) {
@@ -124,7 +145,7 @@ void apply_row(const Row& row, Table& table) {
 
 Entry take_entry(Reader& body) {
   const auto [tag, value_bytes] = understood(body.take<EntryHeader>());
-  const bool may_go_on = (tag >= Tag::kLines && tag <= Tag::kWords) || tag >= Tag::kFirstOptional;
+  const bool may_go_on = (tag >= Tag::kLines && tag <= Tag::kSealed) || tag >= Tag::kFirstOptional;
   return {tag, understood(may_go_on ? body.take_bytes(value_bytes) : std::nullopt)};
 }
 

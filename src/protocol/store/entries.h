@@ -17,7 +17,8 @@ enum class Tag : uint32_t {
   kRows = 6,
   kCommit = 7,  // a Commit, which ends its frame
   kResets = 8,
-  kWords = 9,  // some words of one page
+  kWords = 9,    // some words of one page
+  kSealed = 10,  // only in a keeper's log: the next bytes of entries that it can't read
   // A reader passes over those from here on that it doesn't know, and refuses any other.
   kFirstOptional = 0x8000,
   // These two are only in an archive.
@@ -56,6 +57,10 @@ void append_words(Buffer& body, checkpoint::PageNumber page, checkpoint::LineMas
 void append_description(Buffer& body, const std::string& description);
 void append_rows(Buffer& body, std::span<const Row> rows);
 void append_connections(Buffer& body, const Connections& connections);
+// All but its mark and its description.
+void append_manifest(Buffer& body, const Manifest& manifest);
+// How many of `bytes` are whole entries, if more may follow.
+size_t whole_entries_bytes(Bytes bytes);
 // Clients decide how many rows there are, so the entries may need several frames.
 size_t first_frame_bytes(Bytes entries);
 void apply_row(const Row& row, Table& table);

@@ -53,6 +53,11 @@ struct Term {
   bool operator==(const Term&) const = default;
 };
 
+// A commit or a promise of `term` rules out those of `earlier`. Both are of one lineage.
+inline bool outranks(const Term& term, const Term& earlier) {
+  return std::pair(term.restoration, term.epoch) > std::pair(earlier.restoration, earlier.epoch);
+}
+
 struct Promise {
   Term term;
   std::string text;  // the seat's own

@@ -27,12 +27,33 @@ constexpr std::array<uint8_t, kPageBytes> kZeros{};
 
 }  // namespace
 
-void Journal::resume(const Extents& extents, uint64_t log_bytes, Connections connections) {
+void Journal::resume(const Extents& extents, uint64_t log_bytes, Connections connections,
+                     const Reach& searched) {
   set_pages(extents);
   log_ = store_.open_log();
   has_base_ = true;
   log_bytes_ = log_bytes;
-  store_.post({.kind = Kind::kResumeLog, .log = log_, .connections = std::move(connections)});
+  store_.post({.kind = Kind::kResumeLog,
+               .log = log_,
+               .connections = std::move(connections),
+               .reach = searched});
+}
+
+void Journal::begin_tail(uint64_t log, const Extents& extents, const checkpoint::LineSet* changes) {
+  set_pages(extents);
+  only_log_ = log_ = log;
+  if (changes == nullptr) return begin_base(Kind::kBeginLog);
+  has_base_ = true;
+  for (const auto& [page, lines] : *changes) note(page, lines, {});
+}
+
+// No answer waits for such a base, until the log has grown by half an image.
+void Journal::want_base(bool wants) {
+  base_is_put_off_ = !wants && base_is_early_ && base_at_;
+  if (!wants || base_at_ || base_is_early_ || log_ == 0) return;
+  begin_base(Kind::kBeginBase);
+  base_is_early_ = true;
+  arrears_bytes_ = page_count_ * kPageBytes / 2;
 }
 
 void Journal::keep_only(const Extents& extents) {
@@ -121,9 +142,15 @@ bool Journal::make_room_for_words() {
 }
 
 void Journal::commit() {
-  is_committing_ = store_.post_manifests();
+  is_committing_ = false;
+  if (store_.post_manifests()) return commit_described();
   follow_store();
-  if (is_committing_) try_to_commit();
+}
+
+void Journal::commit_described() {
+  is_committing_ = true;
+  follow_store();
+  try_to_commit();
 }
 
 // A thread that is always busy may note far more than a frame between two steps.
@@ -163,19 +190,21 @@ Time Journal::write_frame(Time now, size_t queue_bytes) {
     return now;
   }
   // Until there is a first base no checkpoint can be saved, so that one is not paced.
-  if (base_at_ && now >= base_due_at_) {
+  const bool paces_base = base_at_ && !base_is_put_off_;
+  if (paces_base && now >= base_due_at_) {
     const uint64_t bytes =
         write_base(has_base_ ? tuning_.frame_bytes / kPacedPartsInFrame : UINT64_MAX);
     base_due_at_ = now + Duration(has_base_ ? 1s : 0s) * bytes / tuning_.base_bytes_per_second;
     if (is_committing_) return now;  // that may have been the last part
   }
-  return std::min(base_at_ ? base_due_at_ : Time::max(),
+  return std::min(paces_base && base_at_ ? base_due_at_ : Time::max(),
                   has_changes() ? written_at_ + kWriteChangesEvery : Time::max());
 }
 
 // Says whether there is a log to write to. After a failure there is another, which needs a base.
 bool Journal::follow_store() {
-  const uint64_t log = knows_shadow_ ? store_.open_log() : 0;
+  uint64_t log = knows_shadow_ ? store_.open_log() : 0;
+  if (log != only_log_.value_or(log)) log = 0;
   if (std::exchange(log_, log) == log) return log != 0;
   entries_.clear();
   unwritten_ = {};
@@ -232,6 +261,7 @@ void Journal::begin_base(Kind kind) {
   if (!entries_.empty()) post(Kind::kAppend);
   post(kind);
   base_at_ = 0;
+  base_is_put_off_ = false;
   log_bytes_ = base_bytes_ = arrears_bytes_ = base_read_bytes_ = 0;
 }
 
@@ -243,8 +273,9 @@ void Journal::excuse_arrears() {
 }
 
 uint64_t Journal::base_owed_bytes() const {
+  const uint64_t other_bytes = log_bytes_ - base_bytes_;
   const uint64_t due_bytes =
-      base_at_ ? kBaseBytesForEachOther * (log_bytes_ - base_bytes_ - arrears_bytes_) : 0;
+      base_at_ ? kBaseBytesForEachOther * (other_bytes - std::min(other_bytes, arrears_bytes_)) : 0;
   return due_bytes - std::min(due_bytes, base_read_bytes_);
 }
 
@@ -293,6 +324,7 @@ void Journal::write_page(PageNumber page) {
 void Journal::post(Kind kind) {
   if (kind == Kind::kAppend || kind == Kind::kCommit)
     log_bytes_ += (entries_.size() / kBlockBytes + 1) * kBlockBytes;
+  if (kind == Kind::kCommit || kind == Kind::kEndBase) lacks_commit_ = kind == Kind::kEndBase;
   const size_t bytes = entries_.size();
   store_.post({.kind = kind, .log = log_, .entries = std::exchange(entries_, {})});
   // The next is much like it, and growing from nothing would copy it several times.

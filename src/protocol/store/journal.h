@@ -15,18 +15,31 @@
 #include <set>
 
 #include "protocol/checkpoint/sink.h"
-#include "protocol/store/store.h"
+#include "protocol/store/job_queue.h"
 
 namespace abreast::store {
 
 class Journal final : public checkpoint::Sink {
  public:
-  // Both must outlive it. It writes nothing before keep_only() or resume().
-  Journal(Store& store, Bytes shadow) : store_(store), shadow_(shadow) {}
+  // Both must outlive it. It writes nothing before keep_only(), resume() or begin_tail().
+  Journal(JobQueue& store, Bytes shadow) : store_(store), shadow_(shadow) {}
 
   // The shadow is the checkpoint that the store found, which took `log_bytes` and had
-  // `connections`.
-  void resume(const checkpoint::Extents& extents, uint64_t log_bytes, Connections connections);
+  // `connections`. If `searched` has any commit, it is the one that Store::search() found there.
+  void resume(const checkpoint::Extents& extents, uint64_t log_bytes, Connections connections,
+              const Reach& searched = {});
+  // It writes only that log, which its caller has begun. The log lacks only the `changes`, or
+  // without them everything.
+  void begin_tail(uint64_t log, const checkpoint::Extents& extents,
+                  const checkpoint::LineSet* changes);
+  // The log had that much before it began.
+  void add_log_bytes(uint64_t bytes) { log_bytes_ += bytes; }
+  // A base is written though none is due, for as long as this is wanted.
+  void want_base(bool wants);
+  // The log has no commit yet, or none since a base that it lacked.
+  bool lacks_commit() const { return lacks_commit_ && !is_committing_; }
+  // As commit(), once the manifests have been posted.
+  void commit_described();
 
   void keep_only(const checkpoint::Extents& extents) override;
   void note(checkpoint::PageNumber page, checkpoint::LineMask lines,
@@ -37,7 +50,7 @@ class Journal final : public checkpoint::Sink {
 
  private:
   using PageNumber = checkpoint::PageNumber;
-  using Kind = Store::Job::Kind;
+  using Kind = JobQueue::Job::Kind;
   static constexpr PageNumber kPagesInBlock = 512;
 
   void set_pages(const checkpoint::Extents& extents);
@@ -60,16 +73,17 @@ class Journal final : public checkpoint::Sink {
   void write_page(PageNumber page);
   void post(Kind kind);
 
-  Store& store_;
+  JobQueue& store_;
   const Tuning& tuning_ = store_.tuning();
   const Bytes shadow_;
   bool knows_shadow_ = false;
+  std::optional<uint64_t> only_log_;
   // Those that may not be zeros, in blocks. Each note looks one up, so the order is kept apart.
   boost::unordered_flat_map<PageNumber, std::bitset<kPagesInBlock>> pages_;
   std::set<PageNumber> blocks_in_order_;
   uint64_t page_count_ = 0;
 
-  uint64_t log_ = 0;  // see Store::open_log()
+  uint64_t log_ = 0;  // see JobQueue::open_log()
   boost::unordered_flat_map<PageNumber, checkpoint::LineMask> unwritten_;
   std::deque<PageNumber> unwritten_order_;
   uint64_t unwritten_bytes_ = 0;
@@ -78,6 +92,7 @@ class Journal final : public checkpoint::Sink {
   Time written_at_{};
   Buffer entries_;  // of the next frame
   bool is_committing_ = false;
+  bool lacks_commit_ = true;
 
   bool has_base_ = false;
   std::optional<PageNumber> base_at_;  // while one is being written
@@ -85,6 +100,8 @@ class Journal final : public checkpoint::Sink {
   uint64_t base_bytes_ = 0;            // of those
   uint64_t arrears_bytes_ = 0;         // likewise: see excuse_arrears()
   uint64_t base_read_bytes_ = 0;
+  bool base_is_early_ = false;    // want_base() has begun one
+  bool base_is_put_off_ = false;  // it is written only as far as it is owed
   Time base_due_at_{};
 };
 

@@ -1,11 +1,12 @@
-// Fills a guest that has never run with the checkpoint that its store has found.
+// Fills a parked guest with a checkpoint: the one that its store has found, or one that takes a
+// keeper's help.
 //
-// It tells of kInstalled, or of a failure, after which the guest is of no use. Its steps wait for
-// the disk.
+// It tells of kInstalled, or of a failure. Its steps wait for the disk. After a failure the guest
+// is of no use, but a shadow that was the base still has its way back, so another Loader may try.
 #pragma once
 
 #include "protocol/checkpoint/image_endpoint.h"
-#include "protocol/store/journal.h"
+#include "protocol/store/journals.h"
 #include "protocol/store/log_reader.h"
 
 namespace abreast::store {
@@ -14,6 +15,8 @@ class Loader final : public checkpoint::ImageEndpoint {
  public:
   // `journal` must be new, and the tracker's. It and `store` must outlive the loader.
   Loader(Setup setup, Store& store, Journal& journal);
+  // Likewise the tracker's `journals`. Without a plan it loads what the store has found.
+  Loader(Setup setup, Journals& journals, std::optional<LoadPlan> plan);
 
   Wait step(Time now) override;
   void hand_over() override;
@@ -22,18 +25,50 @@ class Loader final : public checkpoint::ImageEndpoint {
   void rewind() { state_ = State::kRewinding; }
 
  private:
-  enum class State { kStarting, kReading, kInstalling, kInstalled, kRewinding, kFailed };
+  enum class State {
+    kStarting,
+    kSearching,  // the disk, for a commit that the tail fits
+    kReading,
+    kAsking,  // a keeper, for the base and then for the tail
+    kFetching,
+    kInstalling,
+    kInstalled,
+    kRewinding,
+    kFailed,
+  };
 
+  // Says whether it got anywhere.
+  bool advance(Time now);
   void start();
+  void go_back_in_shadow(const Reach& reach);
+  bool take_search();
+  void end_part();
+  bool take_commit(Time now);
+  bool fetch(Time now);
+  void note_changes(const std::vector<checkpoint::LinesOfPage>& changes);
   void begin_install();
   void install_part();
+  void end_install();
   void undo_writes();
+  bool base_is(LoadPlan::Base base) const {
+    return plan_ ? plan_->base == base : base == LoadPlan::Base::kOwnDisk;
+  }
 
-  Store& store_;
-  Journal& journal_;
+  Store* const store_;  // these two only with storage
+  Journal* const journal_;
+  Journals* const journals_ = nullptr;
+  std::optional<LoadPlan> plan_;
   const checkpoint::Image image_ = tracker_.image();
-  LogReader log_{store_, image_.shadow, setup_.pool};
+  LogReader log_{image_.shadow, setup_.pool};
   State state_ = State::kStarting;
+
+  KeeperReader* keeper_ = nullptr;  // the last that was asked
+  bool reads_tail_ = false;
+  Time moved_at_{};
+  Position base_;
+  KeeperReader::Commit kept_;
+  checkpoint::LineSet tails_lines_;
+
   checkpoint::Extents extents_;
   checkpoint::PageList to_install_;
   size_t installed_ = 0;

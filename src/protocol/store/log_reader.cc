@@ -14,6 +14,11 @@ static size_t worker_of(PageNumber page) {
   return page / kPagesInTable % checkpoint::WorkerPool::kMaxWorkers;
 }
 
+void LogReader::open(const Store& store, std::vector<Place> chain) {
+  store_ = &store;
+  chain_ = std::move(chain);
+}
+
 uint64_t LogReader::total_bytes() const {
   uint64_t bytes = 0;
   for (const Place& place : chain_) bytes += place.offset;
@@ -23,7 +28,7 @@ uint64_t LogReader::total_bytes() const {
 void LogReader::read_frames() {
   const Place& end = chain_[link_index_];
   if (!segment_) {
-    segment_.emplace(store_.read_segment(end.segment));
+    segment_.emplace(store_->read_segment(end.segment));
     offset_ = kBlockBytes;
   }
   if (offset_ >= end.offset) {
@@ -39,6 +44,33 @@ void LogReader::read_frames() {
   apply_changes();
 }
 
+void LogReader::apply_entries(Bytes entries) {
+  for (Reader body(entries); !body.done();) apply(take_entry(body));
+  apply_changes();
+}
+
+// If it throws, it has written nothing.
+std::vector<checkpoint::LinesOfPage> LogReader::apply_tail(Bytes entries,
+                                                           checkpoint::OldLines* old) {
+  has_tail_ = true;
+  for (Reader body(entries); !body.done();) {
+    const Entry entry = take_entry(body);
+    if (entry.tag == Tag::kKeepOnly)
+      throw Unusable(Condition::kTooNew, "A later release wrote the tail.");
+    apply(entry);
+  }
+  std::vector<checkpoint::LinesOfPage> written;
+  written.reserve(changes_.size());
+  for (const PageLines& change : changes_) {
+    const uint8_t* page = page_of(change);
+    written.push_back(
+        {change.page, change.tag == Tag::kPage ? checkpoint::kAllLines : change.lines});
+    if (old != nullptr) old->save(change.page, written.back().lines, page);
+  }
+  apply_changes();
+  return written;
+}
+
 void LogReader::apply(const Entry& entry) {
   switch (entry.tag) {
     case Tag::kLines:
@@ -49,6 +81,11 @@ void LogReader::apply(const Entry& entry) {
     case Tag::kKeepOnly:
       apply_changes();
       return keep_only(all_in<checkpoint::Extent>(entry));
+    case Tag::kCommit:
+      last_commit_ = commit_in(entry).mark.position;
+      return;
+    case Tag::kSealed:
+      throw Unusable(Condition::kTooNew, "It has entries that only a keeper's log may have.");
     case Tag::kClearTable:
       connections_ = {};
       return;
@@ -72,12 +109,17 @@ void LogReader::apply_changes() {
   changes_.clear();
 }
 
-void LogReader::apply_lines(const PageLines& change) {
+uint8_t* LogReader::page_of(const PageLines& change) const {
   if (change.page >= shadow_.size() / kPageBytes)
     throw Error("The stored image is larger than this guest's.");
-  uint8_t* page = &shadow_[change.page * kPageBytes];
+  return &shadow_[change.page * kPageBytes];
+}
+
+void LogReader::apply_lines(const PageLines& change) {
+  uint8_t* page = page_of(change);
   PageSet& written = written_[worker_of(change.page)];
-  if (change.tag == Tag::kPage && written.contains(change.page)) std::memset(page, 0, kPageBytes);
+  if (change.tag == Tag::kPage && (has_tail_ || written.contains(change.page)))
+    std::memset(page, 0, kPageBytes);
   if (change.lines != 0) written.insert(change.page);
   change.write_to(page);
 }

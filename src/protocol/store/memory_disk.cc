@@ -60,6 +60,7 @@ void MemoryDisk::sync(const std::string& name) {
 }
 
 void MemoryDisk::remove(const std::string& name) {
+  if (is_volatile) files.erase(name);
   if (!files.contains(name)) return;
   if (blank_bytes() + size(name) <= most_blank_bytes_) blanks_.push_back(files[name].bytes);
   removed_.insert(files.extract(name));

@@ -1,4 +1,5 @@
 // A disk for tests and the simulator, which loses all that a real one may. A copy is a snapshot.
+// A keeper without storage has one too.
 #pragma once
 
 #include <functional>
@@ -34,7 +35,8 @@ class MemoryDisk final : public Disk {
 
   std::map<std::string, File> files;
   uint64_t capacity_bytes = UINT64_MAX;
-  bool fails = false;  // every write and sync
+  bool is_volatile = false;  // it is a process's memory, so a file that is removed is gone at once
+  bool fails = false;        // every write and sync
 
  private:
   File& find(const std::string& name);

@@ -73,13 +73,13 @@ std::optional<SegmentReader::Frame> open_frame(FrameCipher& cipher, const FrameH
   return SegmentReader::Frame{body, header.offset + header.frame_bytes(), header.synced_bytes};
 }
 
+}  // namespace
+
 Salt fresh_salt() {
   Salt salt;
   ABREAST_CHECK(RAND_bytes(salt.data(), salt.size()) == 1);
   return salt;
 }
-
-}  // namespace
 
 std::string SegmentName::text() const {
   return fmt::format("{:016x}-{:016x}.log", lineage, number);

@@ -19,6 +19,7 @@ inline constexpr size_t kMaxFrameBodyBytes = 64 << 20;
 inline constexpr size_t kTagBytes = 16;  // GCM's, after each sealed body
 
 using Salt = std::array<uint8_t, 32>;
+Salt fresh_salt();
 
 // The disk's contents are not a state that can be used.
 class Unusable : public Error {

@@ -55,6 +55,8 @@ struct Connections {
 };
 
 struct Manifest {
+  void replace_table(const Connections& connections);
+
   uint64_t ticket = 0;  // the caller's name for the checkpoint, which is not stored
   Mark mark;
   std::optional<std::string> description;  // of the service, if that has changed

@@ -14,20 +14,8 @@ using Kind = Store::Job::Kind;
 constexpr int kMostDoublings = 5;
 constexpr Duration kCheckSegmentsEvery = 1s;
 
-static void add_to(Connections& connections, const Store::Job& job) {
-  if (job.kind == Kind::kResumeLog) connections = job.connections;
-  if (job.kind != Kind::kDescribe) return;
-  if (job.manifest.replaces_table) connections = {};
-  for (const Row& row : job.manifest.rows) apply_row(row, connections.table);
-  for (const Reset& reset : job.manifest.resets) connections.add(reset);
-}
-
-static size_t rows_in(const Manifest& manifest) {
-  return manifest.rows.size() + manifest.resets.size();
-}
-
 Store::Store(Disk& disk, const Key& key, Tuning tuning, std::function<void()> on_work)
-    : disk_(disk), key_(key), tuning_(tuning), on_work_(std::move(on_work)) {}
+    : JobQueue(tuning, std::move(on_work)), disk_(disk), key_(key) {}
 
 Store::~Store() { OPENSSL_cleanse(key_.data(), key_.size()); }
 
@@ -44,9 +32,12 @@ void Store::open(uint64_t lineage, std::vector<uint64_t> ended) {
   post({.kind = Kind::kOpen, .lineage = lineage, .ended = std::move(ended)});
 }
 
-void Store::describe(Manifest manifest) {
-  const std::lock_guard lock(mutex_);
-  manifests_.push_back(std::move(manifest));
+void Store::pin_cleared(const Position& commit) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(cleared_, commit) == commit) return;
+  }
+  if (awaits_pin_) on_work_();
 }
 
 Status Store::status() const {
@@ -64,66 +55,23 @@ void Store::keep_loaded_connections(Connections connections) {
   loaded_ = std::move(connections);
 }
 
-void Store::post(Job job) {
-  {
-    const std::lock_guard lock(mutex_);
-    queued_bytes_ += job.entries.size();
-    jobs_.push_back(std::move(job));
-    ++queued_jobs_;
-  }
-  on_work_();
-}
-
-bool Store::post_manifests() {
-  bool is_wanted = false;
-  bool has_piled_up = false;
-  {
-    const std::lock_guard lock(mutex_);
-    is_wanted = !manifests_.empty() && !manifests_.back().is_left_out;
-    has_piled_up = !jobs_.empty() &&
-                   rows_in(jobs_.back().manifest) > tuning_.max_queued_rows + 2 * condensed_rows_;
-    for (Manifest& manifest : std::exchange(manifests_, {})) queue_manifest(std::move(manifest));
-  }
-  if (has_piled_up) condense_last_manifest();
-  on_work_();
-  return is_wanted;
-}
-
-// Manifests with nothing between them, as of checkpoints that were left out, become one.
-void Store::queue_manifest(Manifest manifest) {
-  if (jobs_.empty() || jobs_.back().kind != Kind::kDescribe) {
-    ++queued_jobs_;
-    return jobs_.push_back({.kind = Kind::kDescribe, .manifest = std::move(manifest)});
-  }
-  Manifest& last = jobs_.back().manifest;
-  if (!manifest.description) manifest.description = std::move(last.description);
-  if (!manifest.replaces_table) {
-    last.rows.insert(last.rows.end(), manifest.rows.begin(), manifest.rows.end());
-    last.resets.insert(last.resets.end(), manifest.resets.begin(), manifest.resets.end());
-    manifest.replaces_table = last.replaces_table;
-    manifest.rows = std::move(last.rows);
-    manifest.resets = std::move(last.resets);
-  }
-  last = std::move(manifest);
-}
-
-// Connections that have come and gone behind a disk that hangs then take no memory.
-void Store::condense_last_manifest() {
-  const std::scoped_lock lock(described_mutex_, mutex_);
-  if (jobs_.empty() || jobs_.back().kind != Kind::kDescribe) return;
-  Connections connections = described_.connections;
-  for (const Job& job : jobs_) add_to(connections, job);
-  Manifest& last = jobs_.back().manifest;
-  last.replaces_table = true;
-  last.rows.clear();
-  for (const auto& [tuple, row] : connections.table) last.rows.push_back(row);
-  last.resets.assign(connections.resets.begin(), connections.resets.end());
-  condensed_rows_ = rows_in(last);
-}
-
 std::vector<Place> Store::chain() const {
   const std::lock_guard lock(mutex_);
   return chain_;
+}
+
+void Store::search(const Reach& reach) {
+  {
+    const std::lock_guard lock(mutex_);
+    search_.reset();
+    ++searches_queued_;
+  }
+  post({.kind = Kind::kFind, .reach = reach});
+}
+
+std::optional<Survey> Store::take_search() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(search_, std::nullopt);
 }
 
 SegmentReader Store::read_segment(uint64_t number) const {
@@ -158,7 +106,11 @@ Time Store::step(Time now) {
       return now;
     }
     std::optional<Job> job = take_job();
-    if (!job) return retry_at_;
+    if (!job) {
+      follow_pin();
+      return retry_at_;
+    }
+    count_taken(*job);
     run(*job);
   } catch (const Error& error) {
     fail(error, now);
@@ -167,14 +119,8 @@ Time Store::step(Time now) {
 }
 
 // The checkpoints that have queued behind one sync share the next.
-std::optional<Store::Job> Store::take_job() {
-  const std::lock_guard described_lock(described_mutex_);
-  std::unique_lock lock(mutex_);
-  if (jobs_.empty()) return std::nullopt;
-  Job job = std::move(jobs_.front());
-  jobs_.pop_front();
-  --queued_jobs_;
-  queued_bytes_ -= job.entries.size();
+void Store::count_taken(const Job& job) {
+  const std::lock_guard lock(mutex_);
   if (jobs_before_sync_ > 0) {
     --jobs_before_sync_;
   } else if (job.kind == Kind::kCommit) {
@@ -182,14 +128,12 @@ std::optional<Store::Job> Store::take_job() {
     jobs_before_sync_ = jobs_.rend() - last;
   }
   if (job.kind == Kind::kOpen) --opens_queued_;
-  lock.unlock();
-  add_to(described_.connections, job);
-  return job;
 }
 
 void Store::run(Job& job) {
   if (job.kind == Kind::kOpen) return open_now(last_open_.emplace(std::move(job)));
   if (job.kind == Kind::kDescribe) return take_manifest(job.manifest);
+  if (job.kind == Kind::kFind) return search_now(job.reach);
   if (!writer_) return;
   const bool begins = job.kind == Kind::kBeginLog || job.kind == Kind::kResumeLog;
   if (job.log != last_log_ || (begins ? retry_at_ != Time::max() : !writer_->is_open())) return;
@@ -199,7 +143,7 @@ void Store::run(Job& job) {
     case Kind::kBeginBase:
       return writer_->begin_base(job.kind == Kind::kBeginBase);
     case Kind::kResumeLog:
-      return writer_->resume();
+      return job.reach.ends.empty() ? writer_->resume() : writer_->resume_from(searched_);
     case Kind::kEndBase:
       writer_->end_base();
       return publish([](Status& status) { ++status.bases; });
@@ -214,7 +158,6 @@ void Store::run(Job& job) {
 // Each builds on the last, so it counts even while the disk can't be written.
 void Store::take_manifest(const Manifest& manifest) {
   next_ = {manifest.ticket, manifest.mark};
-  if (manifest.description) described_.description = *manifest.description;
   if (writer_) writer_->describe(manifest);
 }
 
@@ -229,7 +172,8 @@ void Store::open_now(const Job& job) {
   const Survey found = survey(disk_, key_, job.lineage);
   const Condition condition = found.found.condition;
   if (condition != Condition::kWrongKey && condition != Condition::kTooNew)
-    writer_.emplace(disk_, key_, described_, job.lineage, found, tuning_.segment_bytes);
+    writer_.emplace(disk_, key_, described_, job.lineage, found, tuning_.segment_bytes,
+                    keeps_way_back_);
   last_open_.reset();
   publish([&](Status& status) {
     if (opens_queued_ > 0) return;
@@ -241,10 +185,30 @@ void Store::open_now(const Job& job) {
   });
 }
 
+void Store::search_now(const Reach& reach) {
+  std::unique_lock lock(mutex_);
+  const uint64_t lineage = lineage_;
+  lock.unlock();
+  searched_ = survey_back(disk_, key_, lineage, reach);
+  lock.lock();
+  if (--searches_queued_ == 0) search_ = searched_;
+}
+
+void Store::follow_pin() {
+  if (!writer_ || !writer_->awaits_pin()) return;
+  awaits_pin_ = true;
+  std::unique_lock lock(mutex_);
+  const Position cleared = cleared_;
+  lock.unlock();
+  if (writer_->pin_cleared(cleared)) publish([](Status&) {});
+  awaits_pin_ = writer_->awaits_pin();
+}
+
 void Store::sync() {
   const bool commits = writer_.value().has_unsynced_commit();
   writer_.value().sync();
   if (commits) failures_ = 0;
+  follow_pin();
   publish([&](Status& status) {
     if (!commits) return;
     status.saved_ticket = committed_.ticket;

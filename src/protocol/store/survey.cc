@@ -7,8 +7,10 @@
 namespace abreast::store {
 namespace {
 
-// Gives the segment's last commit, if it has one, and notes that in `survey`.
-std::optional<Commit> scan(SegmentReader& segment, uint64_t number, Survey& survey) {
+// Gives the last of the segment's commits that `counts`, if any, and notes that in `survey`.
+std::optional<Commit> scan(
+    SegmentReader& segment, uint64_t number, Survey& survey,
+    const std::function<bool(const Position&)>& counts = [](const Position&) { return true; }) {
   std::optional<Commit> commit;
   std::string description;
   uint64_t offset = kBlockBytes;
@@ -18,7 +20,7 @@ std::optional<Commit> scan(SegmentReader& segment, uint64_t number, Survey& surv
       const Entry entry = take_entry(body);
       if (entry.tag == Tag::kDescription)
         description.assign(entry.value.begin(), entry.value.end());
-      if (entry.tag != Tag::kCommit) continue;
+      if (entry.tag != Tag::kCommit || !counts(commit_in(entry).mark.position)) continue;
       commit = commit_in(entry);
       survey.commit = {number, frame->end, segment.salt()};
       survey.found = {.mark = commit->mark, .description = description};
@@ -63,9 +65,34 @@ void find_checkpoint(Disk& disk, const Key& key, uint64_t lineage, Survey& surve
   survey.found.condition = Condition::kWhole;
 }
 
-}  // namespace
+// A loss of power may have brought back part of an older log, so one that fails is passed over.
+void find_in_reach(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach,
+                   Survey& survey) {
+  std::string trouble;
+  bool has_passed_reach = false;
+  for (auto number = survey.segments.rbegin();
+       number != survey.segments.rend() && !has_passed_reach; ++number) {
+    try {
+      SegmentReader segment(disk, key, {lineage, *number});
+      const std::optional<Commit> commit =
+          scan(segment, *number, survey, [&](const Position& each) {
+            has_passed_reach |= each < reach.first;
+            return reach.has(each);
+          });
+      if (!commit) continue;
+      survey.chain.clear();
+      follow_chain(disk, key, lineage, commit->first_segment, survey);
+      survey.found.condition = Condition::kWhole;
+      return;
+    } catch (const Error& error) {
+      if (trouble.empty()) trouble = std::string(" ") + error.what();
+    }
+  }
+  survey.found = {Condition::kEmpty,
+                  "The disk has no checkpoint that the changes lead on from." + trouble};
+}
 
-Survey survey(Disk& disk, const Key& key, uint64_t lineage) {
+Survey survey_by(Disk& disk, uint64_t lineage, const std::function<void(Survey&)>& find) {
   Survey survey;
   bool has_others = false;
   for (const std::string& file : disk.list()) {
@@ -75,7 +102,7 @@ Survey survey(Disk& disk, const Key& key, uint64_t lineage) {
   }
   try {
     for (uint64_t number : survey.segments) disk.drop_cache(SegmentName{lineage, number}.text());
-    if (!survey.segments.empty()) find_checkpoint(disk, key, lineage, survey);
+    find(survey);
   } catch (const Unusable& error) {
     survey.found = {error.condition, error.what()};
   } catch (const Error& error) {  // A file is missing, or can't be read.
@@ -85,6 +112,21 @@ Survey survey(Disk& disk, const Key& key, uint64_t lineage) {
     survey.found.condition = Condition::kForeign;
   if (survey.found.condition != Condition::kWhole) survey.chain.clear();
   return survey;
+}
+
+}  // namespace
+
+Survey survey(Disk& disk, const Key& key, uint64_t lineage) {
+  return survey_by(disk, lineage, [&](Survey& found) {
+    if (!found.segments.empty()) find_checkpoint(disk, key, lineage, found);
+  });
+}
+
+Survey survey_back(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach) try {
+  return survey_by(disk, lineage,
+                   [&](Survey& found) { find_in_reach(disk, key, lineage, reach, found); });
+} catch (const Error& error) {
+  return {.found = {Condition::kDamaged, error.what()}};
 }
 
 }  // namespace abreast::store

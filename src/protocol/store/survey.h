@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "protocol/store/holding.h"
 #include "protocol/store/segment.h"
 
 namespace abreast::store {
@@ -18,5 +19,8 @@ struct Survey {
 };
 
 Survey survey(Disk& disk, const Key& key, uint64_t lineage);
+// Likewise the last checkpoint that `reach` has, though there may be later ones. If the disk has
+// none that is whole, it counts as empty, and the detail says so.
+Survey survey_back(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach);
 
 }  // namespace abreast::store

@@ -14,17 +14,23 @@ constexpr uint64_t kSegmentsInLargeStore = 64;
 constexpr uint64_t kBlanksFromOneInSegment = 4;
 
 Writer::Writer(Disk& disk, const Key& key, const Described& described, uint64_t lineage,
-               const Survey& found, uint64_t segment_bytes)
+               const Survey& found, uint64_t segment_bytes, bool keeps_way_back)
     : disk_(disk),
       key_(key),
       described_(described),
       lineage_(lineage),
       segment_bytes_(segment_bytes),
-      committed_{found.commit, found.chain.empty() ? 0 : found.chain.front().segment},
+      committed_{found.commit, found.chain.empty() ? 0 : found.chain.front().segment,
+                 found.found.mark.position},
       kept_through_(found.commit.segment) {
   for (uint64_t number : found.segments) {
     sizes_[number] = disk.size(SegmentName{lineage, number}.text());
     last_number_ = number;
+  }
+  // How far the last process had cleared is not known, so all that it has left stays for now.
+  if (keeps_way_back) {
+    way_back_.push_back({.first_segment = sizes_.empty() ? 0 : sizes_.begin()->first});
+    if (!found.chain.empty()) note_synced();
   }
   if (found.found.condition == Condition::kDamaged) kept_through_ = last_number_;
   last_number_ = std::max(last_number_, kept_through_);
@@ -53,6 +59,38 @@ void Writer::resume() {
   next_base_ = 0;
 }
 
+void Writer::resume_from(const Survey& earlier) {
+  ABREAST_CHECK(!earlier.chain.empty());
+  open_segment(earlier.commit);
+  whole_base_ = earlier.chain.front().segment;
+  next_base_ = 0;
+}
+
+// A commit of another epoch may be of a history that has ended, whatever its position.
+bool Writer::pin_cleared(const Position& commit) {
+  const auto cleared =
+      std::find_if(way_back_.rbegin(), way_back_.rend(),
+                   [&](const Committed& each) { return each.position.leads_to(commit); });
+  if (way_back_.rend() - cleared <= 1) return false;
+  way_back_.erase(way_back_.begin(), cleared.base() - 1);
+  remove_needless();
+  return true;
+}
+
+void Writer::note_synced() {
+  if (way_back_.empty()) return;
+  const Committed& last = way_back_.back();
+  if (last.first_segment != committed_.first_segment ||
+      !last.position.leads_to(committed_.position))
+    way_back_.push_back(committed_);
+}
+
+uint64_t Writer::first_kept_segment() const {
+  uint64_t first = committed_.first_segment;
+  for (const Committed& each : way_back_) first = std::min(first, each.first_segment);
+  return first;
+}
+
 void Writer::abandon() {
   // A commit whose sync has failed may be on the disk all the same, and would then be the last.
   if (std::exchange(unsynced_commit_, std::nullopt)) kept_through_ = last_number_;
@@ -65,10 +103,7 @@ void Writer::abandon() {
 void Writer::describe(const Manifest& manifest) {
   if (!is_open()) return;
   if (manifest.description) append_description(unwritten_, *manifest.description);
-  if (manifest.replaces_table) append_entry(unwritten_, Tag::kClearTable, {});
-  if (!manifest.rows.empty()) append_rows(unwritten_, manifest.rows);
-  if (!manifest.resets.empty())
-    append_entry(unwritten_, Tag::kResets, bytes_of_all(manifest.resets));
+  append_manifest(unwritten_, manifest);
 }
 
 void Writer::append(Buffer& entries) {
@@ -87,12 +122,12 @@ void Writer::prepare_frame(Buffer& entries) {
 }
 
 void Writer::commit(Buffer& entries, const Mark& mark) {
-  ABREAST_CHECK(whole_base_ != 0);
+  ABREAST_CHECK(can_commit());
   prepare_frame(entries);
   append_entry(entries, Tag::kCommit, bytes_of(Commit{mark, whole_base_}));
   committed_bytes_ += std::max(entries.size(), kBlockBytes);
   write(entries);
-  unsynced_commit_ = {segment_.value().end(), whole_base_};
+  unsynced_commit_ = {segment_.value().end(), whole_base_, mark.position};
 }
 
 void Writer::sync() {
@@ -101,6 +136,7 @@ void Writer::sync() {
   committed_ = *unsynced_commit_;
   unsynced_commit_.reset();
   kept_through_ = committed_.place.segment;
+  note_synced();
   remove_needless();
 }
 
@@ -118,12 +154,22 @@ uint64_t Writer::segments_bytes() const {
   return bytes;
 }
 
+uint64_t Writer::log_bytes() const {
+  uint64_t bytes = 0;
+  const uint64_t first = is_open() ? whole_base_ : committed_.first_segment;
+  for (auto each = sizes_.lower_bound(first); each != sizes_.end(); ++each) bytes += each->second;
+  return bytes;
+}
+
 uint64_t Writer::usual_segment_bytes() const {
   return std::max(segment_bytes_, segments_bytes() / kSegmentsInLargeStore);
 }
 
 // About what a compaction frees, and the next will need.
-uint64_t Writer::most_blank_bytes() const { return segments_bytes() + 2 * usual_segment_bytes(); }
+uint64_t Writer::most_blank_bytes() const {
+  const uint64_t used = segments_bytes();
+  return std::min(used + 2 * usual_segment_bytes(), room_bytes_ - std::min(room_bytes_, used));
+}
 
 // A file grows only while there is no blank to go on in.
 bool Writer::segment_is_full(size_t next_bytes) const {
@@ -158,9 +204,10 @@ void Writer::write(Buffer& entries) {
 
 void Writer::remove_needless() {
   const uint64_t log_begins = !is_open() ? UINT64_MAX : whole_base_ != 0 ? whole_base_ : next_base_;
+  const uint64_t first_kept = first_kept_segment();
   for (auto each = sizes_.begin(); each != sizes_.end();) {
     const uint64_t number = each->first;
-    if (number >= log_begins || (number >= committed_.first_segment && number <= kept_through_)) {
+    if (number >= log_begins || (number >= first_kept && number <= kept_through_)) {
       ++each;
       continue;
     }

@@ -1,0 +1,63 @@
+#include "io/disk/keeper_threads.h"
+
+#include <pthread.h>
+
+#include "base/poll.h"
+#include "protocol/store/memory_disk.h"
+
+namespace abreast::disk {
+namespace {
+
+// A file in memory is copied as it grows, and commits wait for that.
+constexpr store::Tuning kInMemory{.segment_bytes = 4 << 20};
+
+std::unique_ptr<store::Disk> make_disk(const std::optional<std::filesystem::path>& folder,
+                                       const char* name) {
+  if (folder) return std::make_unique<Folder>(*folder / name, Folder::MayBeFailing{});
+  auto memory = std::make_unique<store::MemoryDisk>();
+  memory->is_volatile = true;
+  return memory;
+}
+
+}  // namespace
+
+KeeperThreads::KeeperThreads(const Setup& setup)
+    : promise_disk_(make_disk(setup.folder, "promise")),
+      log_disk_(make_disk(setup.folder, "kept")),
+      keeping_({.promise_disk = *promise_disk_,
+                .log_disk = *log_disk_,
+                .key = setup.key,
+                .store = setup.store,
+                .own_address = setup.own_address,
+                .room_bytes = setup.room_bytes,
+                .tuning = setup.folder ? store::Tuning{} : kInMemory,
+                .send = setup.send,
+                .wake_keeper = [this] { wake_keeper_.ring(); },
+                .wake_sender = [this] { wake_sender_.ring(); },
+                .wake_node = [&doorbell = setup.doorbell] { doorbell.ring(); }}),
+      keeper_([this](const std::stop_token& stop) {
+        run("keeper", &store::Keeping::step_keeper, wake_keeper_, stop);
+      }),
+      sender_([this](const std::stop_token& stop) {
+        run("tail", &store::Keeping::step_sender, wake_sender_, stop);
+      }) {}
+
+KeeperThreads::~KeeperThreads() {
+  keeper_.request_stop();
+  sender_.request_stop();
+  wake_keeper_.ring();
+  wake_sender_.ring();
+}
+
+void KeeperThreads::run(const char* name, Time (store::Keeping::*step)(Time), Doorbell& wakeup,
+                        const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), name);
+  std::array<pollfd, 1> watched{{{wakeup.fd(), POLLIN}}};
+  while (!stop.stop_requested()) {
+    const Time now = Clock::now();
+    const Time next = (keeping_.*step)(now);
+    if (next > now && poll_until(watched, next)) wakeup.clear();
+  }
+}
+
+}  // namespace abreast::disk

@@ -1,0 +1,68 @@
+#include "protocol/checkpoint/old_lines.h"
+
+#include <utility>
+
+#include "base/check.h"
+
+namespace abreast::checkpoint {
+
+// Between two checkpoints there are seldom more, and to look each page up would cost more than to
+// save it again.
+constexpr uint64_t kUsualLinesInPart = 8192;
+
+void OldLines::save(PageNumber page, LineMask lines, const uint8_t* bytes) {
+  Part& part = parts_[Share::worker_of(page, parts_.size())];
+  if (part.line_count > kUsualLinesInPart) {
+    LineMask& saved = part.saved[page];
+    lines &= ~std::exchange(saved, saved | lines);
+  }
+  if (lines == 0) return;
+  part.changes.push_back({page, lines});
+  for_each_line(lines, [&](size_t at) {
+    ++part.line_count;
+    if (has_bytes_) append(part.bytes, {bytes + at, kLineBytes});
+  });
+}
+
+void OldLines::drop_bytes() {
+  has_bytes_ = false;
+  for (Part& part : parts_) part.bytes = Buffer();
+}
+
+void OldLines::clear() {
+  has_bytes_ = true;
+  for (Part& part : parts_) {
+    if (part.line_count > kUsualLinesInPart) part = {};
+    part.changes.clear();
+    part.bytes.clear();
+    part.line_count = 0;
+  }
+}
+
+uint64_t OldLines::line_count() const {
+  uint64_t count = 0;
+  for (const Part& part : parts_) count += part.line_count;
+  return count;
+}
+
+void OldLines::list(std::vector<LinesOfPage>& changes) const {
+  for (const Part& part : parts_)
+    changes.insert(changes.end(), part.changes.begin(), part.changes.end());
+}
+
+// The earliest bytes of a line go back last.
+void OldLines::put_back(MutableBytes shadow) const {
+  ABREAST_CHECK(has_bytes_);
+  for (const Part& part : parts_) {
+    const uint8_t* end = part.bytes.data() + part.bytes.size();
+    for (auto change = part.changes.rbegin(); change != part.changes.rend(); ++change) {
+      const uint8_t* next = end -= std::popcount(change->lines) * kLineBytes;
+      for_each_line(change->lines, [&](size_t at) {
+        copy_bytes({std::exchange(next, next + kLineBytes), kLineBytes},
+                   &shadow[change->page * kPageBytes + at]);
+      });
+    }
+  }
+}
+
+}  // namespace abreast::checkpoint

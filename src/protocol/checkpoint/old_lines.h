@@ -1,0 +1,46 @@
+// What the shadow had in the lines that have changed since some moment. They are its way back to
+// that.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "protocol/checkpoint/worker_pool.h"
+
+namespace abreast::checkpoint {
+
+struct LinesOfPage {
+  PageNumber page = 0;
+  LineMask lines = 0;
+};
+using LineSet = boost::unordered_flat_map<PageNumber, LineMask>;
+
+// It takes little more room than the lines that it names, however often they are written.
+class OldLines {
+ public:
+  // Just before `lines` of the page, which is at `bytes`, are written. The workers of a pool may
+  // call it at once, each for the pages of its Share.
+  void save(PageNumber page, LineMask lines, const uint8_t* bytes);
+  // Until clear(), it only names the lines.
+  void drop_bytes();
+  bool has_bytes() const { return has_bytes_; }
+  // It keeps the room that usually suffices.
+  void clear();
+
+  uint64_t line_count() const;
+  // Appends them. Some may be named twice.
+  void list(std::vector<LinesOfPage>& changes) const;
+  void put_back(MutableBytes shadow) const;
+
+ private:
+  struct alignas(kLineBytes) Part {
+    std::vector<LinesOfPage> changes;
+    Buffer bytes;
+    uint64_t line_count = 0;
+    LineSet saved;  // since it grew large
+  };
+
+  std::array<Part, WorkerPool::kMaxWorkers> parts_;
+  bool has_bytes_ = true;
+};
+
+}  // namespace abreast::checkpoint

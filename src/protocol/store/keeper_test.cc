@@ -1,0 +1,589 @@
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "protocol/store/test_seats.h"
+
+namespace abreast::store {
+namespace {
+
+using Base = LoadPlan::Base;
+using Seat = TestSeats::Seat;
+using State = KeptStatus::State;
+using testing::HasSubstr;
+using testing::Optional;
+
+constexpr size_t kImageBytes = TestSeats::kPages * checkpoint::kPageBytes;
+
+// The parameter says whether the machines have storage.
+class KeeperTest : public testing::TestWithParam<bool>, public TestSeats {
+ protected:
+  KeeperTest() : TestSeats(1, GetParam()) {}
+
+  // a and b become a pair with a full image, and both know of an anchor.
+  Position pair_up() {
+    write(a, 200);
+    link(a, b);
+    checkpoint();
+    return clear_with_pair();
+  }
+  Position clear_with_pair() {
+    write(a);
+    const Position commit = checkpoint();
+    run_until([&] { return has_saved(a, commit) && has_saved(b, commit); });
+    for (Seat* seat : {&a, &b}) {
+      (*seat)->keeping->pin_cleared(commit);
+      (*seat)->keeping->pin_anchor(commit);
+    }
+    return commit;
+  }
+  void go_on_alone(Seat& winner, Seat& keeper) {
+    hang_up();
+    promise(keeper, ++epoch);
+    serve_alone(winner);
+    winner->keeping->start_keeping(keeper.address, term());
+  }
+  Position keep(Seat& seat) {
+    write(seat);
+    const Position commit = save(seat).value();
+    EXPECT_TRUE(await_kept(seat, commit));
+    seat->keeping->pin_cleared(commit);
+    return commit;
+  }
+  Position grow_whole(Seat& seat) {
+    seat->keeping->grow_tail(true);
+    for (int count = 0; count < 500; ++count) {
+      const Position commit = keep(seat);
+      if (seat->keeping->kept_status().is_whole) return commit;
+    }
+    ADD_FAILURE() << "The tail stays a tail.";
+    return {};
+  }
+  static Holding holding_of(const Seat& seat) { return seat->keeping->keeper_status().holding; }
+  // With storage it has restarted, so that only its disk can serve.
+  std::optional<std::string> rebuild(Seat& loser, Seat& keeper) {
+    if (GetParam()) lose_power(loser);
+    return load(loser, LoadPlan{GetParam() ? Base::kOwnDisk : Base::kOwnShadow, "", keeper.address,
+                                holding_of(keeper)});
+  }
+
+  Seat& a = seats[0];
+  Seat& b = seats[1];
+  Seat& k = seats[2];
+};
+
+INSTANTIATE_TEST_SUITE_P(, KeeperTest, testing::Bool(),
+                         [](const auto& each) { return each.param ? "WithStorage" : "InMemory"; });
+
+TEST_P(KeeperTest, TheLostBackupAndATailRebuildThePrimarysLastCommit) {
+  const Position anchor = pair_up();
+  write(a);
+  checkpoint(false);
+  go_on_alone(a, k);
+  keep(a);
+  const Position last = keep(a);
+  EXPECT_FALSE(holding_of(k).is_whole);
+  EXPECT_EQ(holding_of(k).anchor(), anchor);
+  EXPECT_EQ(holding_of(k).last(), last);
+  destroy(a);
+  ASSERT_EQ(rebuild(b, k), std::nullopt);
+  EXPECT_TRUE(state_of(b) == states[last]);
+}
+
+TEST_P(KeeperTest, ADeposedPrimaryGoesBackThoughItHasCompactedSince) {
+  pair_up();
+  write(b);  // its drift
+  go_on_alone(b, k);
+  const Position last = keep(b);
+  --epoch;
+  serve_alone(a);
+  for (int count = 0; count < 300; ++count) {
+    write(a);
+    save(a);
+  }
+  ++epoch;
+  if (GetParam()) {
+    ASSERT_GT(a->store->status().bases, 3);
+  }
+  destroy(b);
+  ASSERT_EQ(rebuild(a, k), std::nullopt);
+  EXPECT_TRUE(state_of(a) == states[last]);
+}
+
+TEST_P(KeeperTest, TheWayBackEndsAtTheLastCommitThatWasCleared) {
+  const Position first = pair_up();
+  Position last;
+  for (int count = 0; count < 300; ++count) last = clear_with_pair();
+  run_for(10ms);
+  EXPECT_FALSE(a->keeping->shadow_fits({.reach = Reach::only(first)}));
+  EXPECT_TRUE(a->keeping->shadow_fits({.reach = Reach::only(last)}));
+  EXPECT_LT(a.own_disk.used_bytes(), 6 * kImageBytes);
+}
+
+TEST_P(KeeperTest, ATailsFirstCommitHasLinesAndNotPages) {
+  pair_up();
+  for (size_t page = 0; page < kPages; ++page)
+    a->guest.write(page * checkpoint::kPageBytes + 70, Buffer(8, 0x5a));
+  go_on_alone(a, k);
+  await_kept(a, save(a).value());
+  EXPECT_LT(sent_bytes, kImageBytes / 20);
+}
+
+TEST_P(KeeperTest, CommitsDoNotWaitForTheKeepersAnswers) {
+  pair_up();
+  go_on_alone(a, k);
+  k.is_cut_off = true;
+  for (int count = 0; count < 5; ++count) {
+    a->guest.write(100, Buffer(8, count));
+    ASSERT_TRUE(save(a, 5ms));
+  }
+  EXPECT_EQ(a->keeping->kept_status().kept, Position{});
+}
+
+TEST_P(KeeperTest, AGuestWaitsForAKeeperThatIsFarBehindUntilThatIsGivenUp) {
+  pair_up();
+  go_on_alone(a, k);
+  k.is_cut_off = true;
+  a->guest.write(0, Buffer(kImageBytes, 7));
+  ASSERT_FALSE(save(a, 1s));
+  a->keeping->stop_keeping();
+  EXPECT_TRUE(run_until([&] { return a->sender->take_news().has_value(); }, 100ms));
+}
+
+TEST_P(KeeperTest, APromiseFencesAnEarlierEpochAlsoAfterARestart) {
+  pair_up();
+  go_on_alone(a, k);
+  const Position last = keep(a);
+  ASSERT_TRUE(promise(k, epoch + 1));
+  for (int life = 0; life < 2; ++life) {
+    write(a);
+    save(a);
+    run_for(200ms);
+    EXPECT_EQ(holding_of(k).last(), last);
+    EXPECT_EQ(a->keeping->kept_status().kept, last);
+    EXPECT_EQ(a->keeping->kept_status().state, State::kRefused);
+    EXPECT_EQ(a->keeping->kept_status().trouble, "It has promised epoch 3.");
+    lose_power(k);
+    EXPECT_THAT(k->keeping->keeper_status().promise,
+                Optional(Promise{{kLineage, 0, 3}, "promise 3"}));
+  }
+  ++epoch;
+  a->keeping->start_keeping(k.address, term());
+  keep(a);
+}
+
+TEST_P(KeeperTest, TheStatusThatShowsAPromiseShowsAllThatTheEarlierEpochIsEverToldOf) {
+  pair_up();
+  for (int steps = 0; steps < 40; ++steps) {
+    go_on_alone(a, k);
+    keep(a);
+    write(a);
+    save(a);
+    for (int count = 0; count < steps / 4; ++count) step();
+    promise(k, epoch + 1);
+    const Holding voted = holding_of(k);
+    run_for(20ms);
+    ASSERT_EQ(holding_of(k), voted);
+    ASSERT_LE(a->keeping->kept_status().kept, voted.last());
+  }
+}
+
+TEST_P(KeeperTest, ASeatWithNoPromiseKeepsNothing) {
+  pair_up();
+  destroy(k);
+  hang_up();
+  serve_alone(a);
+  a->keeping->start_keeping(k.address, term());
+  save(a);
+  run_for(100ms);
+  EXPECT_EQ(a->keeping->kept_status().state, State::kRefused);
+  EXPECT_TRUE(k.log_disk.files.empty());
+}
+
+TEST_P(KeeperTest, ATailGrowsIntoAWholeLogThatNeedsNoOtherMachine) {
+  pair_up();
+  go_on_alone(a, k);
+  const Position last = grow_whole(a);
+  destroy(a);
+  destroy(b);
+  promise(b, epoch);
+  lose_power(k);
+  write(b);
+  ASSERT_EQ(load(b, LoadPlan{Base::kKeeper, k.address, std::nullopt, holding_of(k)}), std::nullopt);
+  EXPECT_TRUE(state_of(b) == states[last]);
+}
+
+TEST_P(KeeperTest, ATailThatNobodyGrowsStaysWithinItsBound) {
+  pair_up();
+  go_on_alone(a, k);
+  for (int count = 0; count < 1000; ++count) {
+    keep(a);
+    ASSERT_LT(k.log_disk.used_bytes(), 7 * kImageBytes);
+  }
+  EXPECT_TRUE(holding_of(k).is_whole);
+}
+
+TEST_P(KeeperTest, WithNoAnchorTheFirstCommitBringsTheImage) {
+  write(a, 200);
+  go_on_alone(a, k);
+  const Position last = keep(a);
+  ASSERT_TRUE(holding_of(k).is_whole);
+  ASSERT_EQ(load(b, LoadPlan{Base::kKeeper, k.address, std::nullopt, holding_of(k)}), std::nullopt);
+  EXPECT_TRUE(state_of(b) == states[last]);
+}
+
+TEST_P(KeeperTest, AJoinerHasNoAnchorUntilItIsGivenOne) {
+  pair_up();
+  run_for(5ms);
+  ASSERT_TRUE(b->keeping->kept_status().bytes_since_anchor);
+  link(a, b, true);
+  checkpoint();
+  run_for(5ms);
+  EXPECT_FALSE(b->keeping->kept_status().bytes_since_anchor);
+  clear_with_pair();
+  run_for(5ms);
+  EXPECT_TRUE(b->keeping->kept_status().bytes_since_anchor);
+}
+
+TEST_P(KeeperTest, AWholeLogGoesBackToMeetANewPrimaryThatIsBehindIt) {
+  pair_up();
+  a->keeping->start_keeping(k.address, term());
+  a->keeping->grow_tail(true);
+  while (!a->keeping->kept_status().is_whole) await_kept(a, clear_with_pair());
+  await_kept(a, clear_with_pair());
+  hang_up();
+  serve_alone(a);
+  write(a);
+  await_kept(a, save(a).value());
+  destroy(a);
+  go_on_alone(b, k);
+  const Position last = keep(b);
+  ASSERT_TRUE(holding_of(k).is_whole);
+  promise(a, epoch);
+  ASSERT_EQ(load(a, LoadPlan{Base::kKeeper, k.address, std::nullopt, holding_of(k)}), std::nullopt);
+  EXPECT_TRUE(state_of(a) == states[last]);
+}
+
+TEST_P(KeeperTest, AKeepersWholeLogAndTheLosersOwnTailRebuildTheLastCommit) {
+  pair_up();
+  go_on_alone(a, k);
+  a->keeping->pin_anchor(grow_whole(a));
+  write(a);
+  await_kept(a, save(a).value());
+  promise(b, epoch);
+  a->keeping->start_keeping(b.address, term());
+  const Position last = keep(a);
+  ASSERT_FALSE(holding_of(b).is_whole);
+  destroy(a);
+  ASSERT_EQ(load(b, LoadPlan{Base::kKeeper, k.address, b.address, holding_of(b)}), std::nullopt);
+  EXPECT_TRUE(state_of(b) == states[last]);
+}
+
+TEST_P(KeeperTest, AMachineThatHasLoadedATailSendsOnlyWhatIsNew) {
+  pair_up();
+  go_on_alone(a, k);
+  a->guest.write(0, Buffer(kImageBytes / 2, 7));
+  keep(a);
+  ASSERT_EQ(rebuild(b, k), std::nullopt);
+  go_on_alone(b, k);
+  sent_bytes = 0;
+  b->guest.write(9, Buffer(8, 1));
+  const Position last = save(b).value();
+  ASSERT_TRUE(await_kept(b, last));
+  EXPECT_LT(sent_bytes, kImageBytes / 20);
+  ASSERT_EQ(rebuild(a, k), std::nullopt);
+  EXPECT_TRUE(state_of(a) == states[last]);
+}
+
+TEST_P(KeeperTest, ALoadThatBreaksOffLeavesTheBaseForAnother) {
+  pair_up();
+  write(a);
+  checkpoint(false);
+  write(b);
+  go_on_alone(b, k);
+  Position last;
+  for (int count = 0; count < 20; ++count) last = keep(b);
+  const LoadPlan plan{GetParam() ? Base::kOwnDisk : Base::kOwnShadow, "", k.address, holding_of(k)};
+  int tries = 0;
+  while (load(a, plan, ++tries * 100us)) ASSERT_LT(tries, 1000);
+  EXPECT_GT(tries, 5);
+  EXPECT_TRUE(state_of(a) == states[last]);
+}
+
+TEST_P(KeeperTest, ABaseThatTheTailDoesNotFitIsRefused) {
+  pair_up();
+  hang_up();
+  serve_alone(a);
+  write(a);
+  a->keeping->pin_anchor(save(a).value());  // wrongly, since b lacks it
+  go_on_alone(a, k);
+  keep(a);
+  EXPECT_FALSE(b->keeping->shadow_fits(holding_of(k)));
+  EXPECT_THAT(rebuild(b, k), Optional(HasSubstr("has no checkpoint that")));
+}
+
+TEST_P(KeeperTest, AKeeperNeedsNoKeyAndShowsNothingOfTheImage) {
+  k.key = {};
+  start(k);
+  pair_up();
+  const std::string card = "4111111111111111";
+  a->guest.write(640, bytes_of_text(card));
+  go_on_alone(a, k);
+  const Position last = save(a).value();
+  await_kept(a, last);
+  for (const Place& end : survey(k.log_disk, Keeper::kOpenKey, kLineage).chain) {
+    SegmentReader segment(k.log_disk, Keeper::kOpenKey, {kLineage, end.segment});
+    for (uint64_t at = kBlockBytes; at < end.offset;) {
+      const SegmentReader::Frame frame = segment.read(at).value();
+      const std::string text(frame.body.begin(), frame.body.end());
+      EXPECT_THAT(text, testing::Not(testing::AnyOf(HasSubstr("11111111"), HasSubstr("as of"))));
+      at = frame.end;
+    }
+  }
+  b->keeping->survey_keeper(k.address, holding_of(k));
+  ASSERT_TRUE(run_until([&] { return b->keeping->keeper_found().has_value(); }));
+  EXPECT_EQ(b->keeping->keeper_found()->mark.position, last);
+  EXPECT_EQ(b->keeping->keeper_found()->description, "as of " + std::to_string(last.batch / 4));
+  b.key = {9};
+  start(b);
+  b->keeping->survey_keeper(k.address, holding_of(k));
+  ASSERT_TRUE(run_until([&] { return b->keeping->keeper_found().has_value(); }));
+  EXPECT_EQ(b->keeping->keeper_found()->condition, Condition::kWrongKey);
+}
+
+TEST_P(KeeperTest, AKeeperThatIsFullSaysSoAndKeepsWhatItHas) {
+  k.room_bytes = 1 << 20;
+  start(k);
+  pair_up();
+  go_on_alone(a, k);
+  while (a->keeping->kept_status().state != State::kFailing) {
+    ASSERT_LT(batch, 2000);
+    write(a);
+    save(a);  // and none is cleared, so the log keeps them all
+    run_for(1ms);
+    ASSERT_LE(k.log_disk.used_bytes(), k.room_bytes + 4 * kBlockBytes);
+  }
+  EXPECT_EQ(a->keeping->kept_status().trouble, "The keeper's log has filled its room of 1 MiB.");
+  EXPECT_EQ(k->keeping->keeper_status().trouble, "The keeper's log has filled its room of 1 MiB.");
+  a->keeping->stop_keeping();
+  run_for(50ms);
+  EXPECT_GE(holding_of(k).last(), a->keeping->kept_status().kept);
+  EXPECT_TRUE(promise(k, ++epoch));
+  ASSERT_EQ(rebuild(b, k), std::nullopt);
+  EXPECT_TRUE(state_of(b) == states[holding_of(k).last()]);
+}
+
+TEST_P(KeeperTest, AKeeperWhoseDiskHasFailedGoesOnOnceThatWorks) {
+  pair_up();
+  go_on_alone(a, k);
+  keep(a);
+  k.log_disk.fails = true;
+  write(a);
+  const Position last = save(a).value();
+  ASSERT_TRUE(run_until([&] { return a->keeping->kept_status().state == State::kFailing; }));
+  k.log_disk.fails = false;
+  ASSERT_TRUE(await_kept(a, last));
+  EXPECT_EQ(a->keeping->kept_status().state, State::kKeeping);
+  EXPECT_EQ(k->keeping->keeper_status().trouble, "");
+}
+
+TEST_P(KeeperTest, ACheckpointThatCouldNotBeSentIsAskedForAgain) {
+  pair_up();
+  go_on_alone(a, k);
+  keep(a);
+  EXPECT_FALSE(a->keeping->kept_status().wants_checkpoint);
+  k.is_cut_off = true;
+  write(a);
+  save(a);
+  write(a);
+  run_for(5ms);
+  k.is_cut_off = false;
+  ASSERT_TRUE(run_until([&] { return a->keeping->kept_status().wants_checkpoint; }));
+  keep(a);
+  EXPECT_FALSE(a->keeping->kept_status().wants_checkpoint);
+}
+
+TEST_P(KeeperTest, WhatIsDiscardedStaysSoAndWhatIsLaterIsNotDiscarded) {
+  const Position anchor = pair_up();
+  go_on_alone(a, k);
+  const Position last = grow_whole(a);
+  a->keeping->stop_keeping();
+  k->keeping->discard_held(anchor);
+  run_for(10ms);
+  ASSERT_EQ(holding_of(k).last(), last);
+  k->keeping->discard_held(last);
+  run_for(10ms);
+  EXPECT_TRUE(holding_of(k).is_empty());
+  EXPECT_LE(k.log_disk.used_bytes(), 2 * kBlockBytes);
+  lose_power(k);
+  EXPECT_TRUE(holding_of(k).is_empty());
+  EXPECT_FALSE(k->keeping->keeper_status().is_damaged);
+}
+
+TEST_P(KeeperTest, APromiseOfAnotherLineageRemovesTheLog) {
+  pair_up();
+  go_on_alone(a, k);
+  keep(a);
+  k->keeping->write_promise({{kLineage + 1, 0, 1}, ""});
+  write(a);
+  save(a);
+  run_for(50ms);
+  EXPECT_TRUE(holding_of(k).is_empty());
+  EXPECT_TRUE(k.log_disk.files.empty());
+  EXPECT_EQ(a->keeping->kept_status().state, State::kRefused);
+}
+
+TEST_P(KeeperTest, ASeatSaysWhenItHasForgottenSomething) {
+  pair_up();
+  go_on_alone(a, k);
+  for (int count = 0; count < 3; ++count) keep(a);
+  a->keeping->stop_keeping();
+  for (MemoryDisk* disk : {&k.promise_disk, &k.log_disk}) {
+    uint8_t& byte = disk->files.rbegin()->second.bytes.at(40);
+    byte ^= 1;
+    start(k);
+    EXPECT_TRUE(k->keeping->keeper_status().is_open);
+    EXPECT_TRUE(k->keeping->keeper_status().is_damaged);
+    EXPECT_THAT(k->keeping->keeper_status().trouble, HasSubstr("is damaged"));
+    byte ^= 1;
+    start(k);
+    EXPECT_FALSE(k->keeping->keeper_status().is_damaged);
+  }
+}
+
+// One service's life: the pair parts at any step, either goes on with the keeper, which loses power
+// and messages, and then the winner is destroyed or the loser joins again.
+class Life : public TestSeats {
+ public:
+  Life(uint64_t seed, bool stores) : TestSeats(seed, stores), stores_(stores) {}
+
+  void live() {
+    write(*primary_, 100);
+    for (int round = 0; round < 6 && !testing::Test::HasFailure(); ++round) {
+      pair_up();
+      part();
+      serve_with_keeper();
+      if (chance(60)) lose_winner();
+    }
+  }
+
+ private:
+  Holding holding() const { return keeper_->keeping->keeper_status().holding; }
+
+  void pair_up() {
+    link(*primary_, *other_, other_has_state_);
+    for (uint64_t count = 0, most = 1 + random() % 30; count < most; ++count) {
+      write(*primary_);
+      if (count > 0) write(*other_, 1);
+      const Position commit = checkpoint();
+      ASSERT_TRUE(
+          run_until([&] { return has_saved(*primary_, commit) && has_saved(*other_, commit); }));
+      cleared_ = commit;
+      // Either may be the last to hear.
+      for (Seat* seat : {primary_, other_}) {
+        if (count > 0 && chance(40)) continue;
+        (*seat)->keeping->pin_cleared(commit);
+        (*seat)->keeping->pin_anchor(commit);
+      }
+      if (count == 0) (*primary_)->keeping->stop_keeping();
+      if (chance(5)) keeper_->keeping->discard_held(commit);
+    }
+  }
+
+  void part() {
+    other_->disk_hangs = chance(30);
+    primary_->disk_hangs = chance(30);
+    for (Seat* seat : {primary_, other_}) {
+      if (stores_) (*seat)->store->insist(!seat->disk_hangs);
+    }
+    for (uint64_t count = random() % 4; count > 0; --count) {
+      write(*primary_);
+      write(*other_, 1);
+      checkpoint(count > 1 || chance(50));
+    }
+    write(*primary_);
+    write(*other_);
+    run_for(random() % 10 * 100us);
+    hang_up();
+    if (chance(50)) {
+      std::swap(primary_, other_);
+      serve_alone(*other_);
+      for (uint64_t count = random() % 40; count > 0; --count) {
+        write(*other_);
+        save(*other_);
+      }
+    }
+    for (Seat* seat : {primary_, other_}) {
+      seat->disk_hangs = false;
+      if (stores_) (*seat)->store->insist(true);
+    }
+    other_has_state_ = true;
+  }
+
+  void serve_with_keeper() {
+    Seat& primary = *primary_;
+    ASSERT_TRUE(promise(keeper_, ++epoch));
+    serve_alone(primary);
+    primary->keeping->start_keeping(keeper_.address, term());
+    loss_per_mille = chance(50) ? 0 : 20;
+    const Position before = cleared_;
+    for (uint64_t count = 0, most = random() % 60; count < most || cleared_ == before; ++count) {
+      ASSERT_LT(count, 2000);
+      if (chance(10)) primary->keeping->grow_tail(chance(50));
+      if (chance(3)) primary->keeping->start_keeping(keeper_.address, {kLineage, 0, ++epoch});
+      write(primary);
+      ASSERT_TRUE(save(primary));
+      run_for(random() % 20 * 100us);
+      if (chance(5)) lose_power(keeper_);
+      const KeptStatus status = primary->keeping->kept_status();
+      if (status.kept <= cleared_ || status.kept.epoch != epoch || !has_saved(primary, status.kept))
+        continue;
+      primary->keeping->pin_cleared(cleared_ = status.kept);
+      if (status.is_whole) primary->keeping->pin_anchor(cleared_);
+    }
+  }
+
+  void lose_winner() {
+    destroy(*primary_);
+    ASSERT_TRUE(promise(*primary_, epoch));
+    std::swap(primary_, other_);
+    other_has_state_ = false;
+    if (chance(50)) lose_power(keeper_);
+    ASSERT_TRUE(promise(keeper_, ++epoch));
+    const bool uses_disk = stores_ && chance(60);
+    if (uses_disk) lose_power(*primary_);
+    ASSERT_GE(holding().last(), cleared_);
+    ASSERT_EQ(load(*primary_, LoadPlan{uses_disk ? Base::kOwnDisk : Base::kOwnShadow, "",
+                                       keeper_.address, holding()}),
+              std::nullopt);
+    ASSERT_TRUE(state_of(*primary_) == states.at(holding().last()));
+    serve_with_keeper();
+    if (!stores_ || chance(50)) return;
+    // Its own log has gone on from what it loaded.
+    (*primary_)->keeping->stop_keeping();
+    lose_power(*primary_);
+    const Position found = (*primary_)->store->status().found.value().mark.position;
+    ASSERT_GE(found, cleared_);
+    ASSERT_EQ(load(*primary_, std::nullopt), std::nullopt);
+    ASSERT_TRUE(state_of(*primary_) == states.at(found));
+    ASSERT_TRUE(promise(keeper_, ++epoch));
+  }
+
+  const bool stores_;
+  Seat* primary_ = seats.data();
+  Seat* other_ = &seats[1];
+  Seat& keeper_ = seats[2];
+  bool other_has_state_ = false;
+  Position cleared_;
+};
+
+TEST_P(KeeperTest, TheOtherTwoHaveAllThatWasClearedWheneverTheWinnerIsLost) {
+  for (uint64_t seed = 0; seed < 30 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Life(seed, GetParam()).live();
+  }
+}
+
+}  // namespace
+}  // namespace abreast::store

@@ -1,0 +1,162 @@
+#include "protocol/store/keeping.h"
+
+#include <openssl/crypto.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace abreast::store {
+
+using Kind = KeeperHeader::Kind;
+
+constexpr Duration kRepeatSurveyWithin = 50ms;
+
+Keeping::Keeping(Setup setup)
+    : setup_(std::move(setup)),
+      keeper_({setup_.promise_disk, setup_.log_disk, setup_.room_bytes, setup_.tuning, send_,
+               setup_.wake_keeper}) {
+  if (setup_.store != nullptr) setup_.store->keep_way_back();
+}
+
+Keeping::~Keeping() { OPENSSL_cleanse(setup_.key.data(), setup_.key.size()); }
+
+const KeeperStatus& Keeping::keeper_status() {
+  if (const uint64_t changes = keeper_.changes();
+      std::exchange(keeper_changes_, changes) != changes)
+    keeper_status_ = keeper_.status();
+  return keeper_status_;
+}
+
+void Keeping::pin_cleared(const Position& commit) {
+  if (setup_.store != nullptr) setup_.store->pin_cleared(commit);
+  sender_.pin_cleared(commit);
+  const std::lock_guard lock(mutex_);
+  pins_.cleared = commit;
+}
+
+void Keeping::pin_anchor(const Position& commit) {
+  const std::lock_guard lock(mutex_);
+  pins_.anchor = commit;
+}
+
+KeptStatus Keeping::kept_status() const {
+  KeptStatus status = sender_.status();
+  const std::lock_guard lock(mutex_);
+  status.bytes_since_anchor = bytes_since_anchor_;
+  return status;
+}
+
+bool Keeping::shadow_fits(const Holding& tail) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(way_back_, [&](const Position& each) { return tail.reach.has(each); });
+}
+
+void Keeping::survey_keeper(const std::string& address, const Holding& holding) {
+  {
+    const std::lock_guard lock(mutex_);
+    wanted_survey_ = {address, {holding.is_whole, Reach::only(holding.last())}};
+    found_.reset();
+  }
+  setup_.wake_sender();
+}
+
+std::optional<Found> Keeping::keeper_found() const {
+  const std::lock_guard lock(mutex_);
+  return found_;
+}
+
+void Keeping::describe_checkpoint(const Manifest& manifest) {
+  if (setup_.store != nullptr) setup_.store->describe(manifest);
+  sender_.describe(manifest);
+}
+
+Connections Keeping::take_loaded_connections() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(loaded_, {});
+}
+
+void Keeping::keep_loaded_connections(Connections connections) {
+  const std::lock_guard lock(mutex_);
+  loaded_ = std::move(connections);
+}
+
+void Keeping::send(const std::string& address, Buffer message) {
+  address == setup_.own_address ? deliver(address, std::move(message))
+                                : setup_.send(address, std::move(message));
+}
+
+void Keeping::deliver(const std::string& from, Buffer message) {
+  Reader reader(message);
+  const std::optional<KeeperHeader> header = reader.take<KeeperHeader>();
+  if (!header) return;
+  if (header->is_for_keeper()) return keeper_.deliver(from, std::move(message));
+  if (header->kind == Kind::kProgress) {
+    sender_.deliver(*header, reader.rest());
+    return setup_.wake_node();
+  }
+  reader_.deliver(*header, reader.rest());
+  surveyor_.deliver(*header, reader.rest());
+  setup_.wake_sender();
+}
+
+Time Keeping::step_keeper(Time now) {
+  const uint64_t changes = keeper_.changes();
+  const Time next = keeper_.step(now);
+  if (keeper_.changes() != changes) setup_.wake_node();
+  return next;
+}
+
+Time Keeping::step_sender(Time now) { return std::min(sender_.step(now), advance_survey(now)); }
+
+uint64_t Keeping::lineage() const {
+  return keeper_.status().promise.value_or(Promise{}).term.lineage;
+}
+
+Time Keeping::advance_survey(Time now) {
+  std::unique_lock lock(mutex_);
+  const auto wanted = std::exchange(wanted_survey_, std::nullopt);
+  is_surveying_ |= wanted.has_value();
+  if (!is_surveying_) return Time::max();
+  lock.unlock();
+  if (wanted) surveyor_.begin(wanted->first, lineage(), wanted->second);
+  Found found;
+  try {
+    const std::optional<KeeperReader::Commit> commit = surveyor_.poll_commit(now);
+    if (!commit) return now + kRepeatSurveyWithin;
+    found = commit->found;
+  } catch (const Unusable& error) {
+    found = {error.condition, error.what()};
+  } catch (const Error& error) {
+    found = {Condition::kEmpty, error.what()};
+  }
+  lock.lock();
+  is_surveying_ = false;
+  if (!wanted_survey_) found_ = std::move(found);
+  lock.unlock();
+  setup_.wake_node();
+  return now;
+}
+
+KeeperReader& Keeping::begin_reading(const std::string& address, const Holding& wanted) {
+  reader_.begin(address, lineage(), wanted);
+  return reader_;
+}
+
+Keeping::Pins Keeping::pins() const {
+  const std::lock_guard lock(mutex_);
+  return pins_;
+}
+
+void Keeping::forget_pins() {
+  const std::lock_guard lock(mutex_);
+  pins_ = {};
+}
+
+void Keeping::publish_trail(std::vector<Position> way_back,
+                            std::optional<uint64_t> bytes_since_anchor) {
+  const std::lock_guard lock(mutex_);
+  way_back_ = std::move(way_back);
+  bytes_since_anchor_ = bytes_since_anchor;
+}
+
+}  // namespace abreast::store
