@@ -117,7 +117,7 @@ void Keeping::step_keeper() {
               real_->keeper_status().trouble != status_.trouble;
   if (has_synced && world_.scenario.settings.stores)
     busy_until_ = now + host_.disk().time_for_sync();
-  keeper_alarm_.ring_by(answers_.empty() ? std::max(next, busy_until_) : busy_until_);
+  keeper_alarm_.ring_by(answers_.empty() && !has_news_ ? std::max(next, busy_until_) : busy_until_);
   take_truth();
 }
 
