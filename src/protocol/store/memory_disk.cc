@@ -40,6 +40,7 @@ std::vector<std::string> MemoryDisk::list() {
 }
 
 void MemoryDisk::create(const std::string& name, Bytes contents) {
+  ++syncs;
   require_room(contents.size());
   files[name] = {{contents.begin(), contents.end()}, contents.size()};
   removed_.clear();
@@ -54,12 +55,14 @@ void MemoryDisk::append(const std::string& name, Bytes bytes) {
 }
 
 void MemoryDisk::sync(const std::string& name) {
+  ++syncs;
   if (fails) throw Error("Cannot sync: Input/output error.");
   File& file = find(name);
   file.synced_bytes = file.bytes.size();
 }
 
 void MemoryDisk::remove(const std::string& name) {
+  if (is_volatile) files.erase(name);
   if (!files.contains(name)) return;
   if (blank_bytes() + size(name) <= most_blank_bytes_) blanks_.push_back(files[name].bytes);
   removed_.insert(files.extract(name));
