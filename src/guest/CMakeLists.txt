@@ -17,7 +17,7 @@ add_library(abreast-guest SHARED
   core/fingerprint.cc core/heap.cc core/identity.cc
   core/image.cc core/kernel.cc core/machine.cc core/processor.cc core/protection.cc core/refusals.cc
   core/gauges.cc core/log_output.cc core/resource_limits.cc core/timer.cc core/tracking.cc
-  core/memory_use.cc core/scavenger.cc core/setbacks.cc core/window.cc
+  core/memory_use.cc core/scavenger.cc core/setbacks.cc core/surroundings.cc core/window.cc
   threads/dispatcher.cc threads/futex.cc threads/long_call.cc threads/mutex_waits.cc threads/interest.cc threads/scheduler.cc
   threads/leases.cc calls/local.cc tcp/lease.cc
   threads/phase.cc threads/signal_queue.cc threads/thread.cc threads/turns.cc threads/watchdog.cc
@@ -26,7 +26,8 @@ add_library(abreast-guest SHARED
   files/poll.cc files/signal_file.cc files/socket.cc files/timer_file.cc files/transfer.cc
   files/waiting.cc files/datagram_socket.cc files/many_messages.cc
   filesystem/access.cc filesystem/aliases.cc filesystem/attributes.cc filesystem/changes.cc
-  filesystem/claims.cc filesystem/contents.cc filesystem/devices.cc filesystem/file_mappings.cc
+  filesystem/claims.cc filesystem/contents.cc filesystem/data_files.cc
+  filesystem/devices.cc filesystem/file_mappings.cc
   filesystem/folder.cc filesystem/hand_over.cc filesystem/inotify.cc
   filesystem/log.cc filesystem/name_files.cc filesystem/node.cc filesystem/own_pages.cc
   filesystem/paths.cc filesystem/place.cc filesystem/range_locks.cc filesystem/regular_file.cc
