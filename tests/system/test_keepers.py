@@ -99,7 +99,7 @@ class TheKeeperFails(KeeperTest):
         self.assertRegex(lab.output_of("a", "status"), r"(?s)NOT PROTECTED.*\nk +keeper +out of touch")
         lab.fault("wipe k")
         self.assertEqual(lab.restart()["epoch"], epoch)
-        self.assertIn("Protected", lab.output_of("k", "wait", "--protected", "--timeout", "10"))
+        self.assertIn("is a keeper", lab.abreast("k", "create").stderr)
         lab.fault("kill primary")
         self.assert_prompt(count, 22)
 
@@ -121,7 +121,7 @@ class TheKeeperFails(KeeperTest):
         lab.kill("backup")
         answer = self.assert_unanswered(client, "len(globals().setdefault('ballast', os.urandom(80 << 20))) >> 20")
         self.assertIn("storage.keeper_mib", lab.output_of("k", "status"))
-        self.assertIn("storage.keeper_mib", lab.status()["note"])
+        self.assertIn("storage.keeper_mib", " ".join(lab.status()["advice"]))
         self.assertLessEqual(lab.status()["keepers"]["k"]["keeping"]["stored_bytes"], 64 << 20)
         lab.fault("restart")
         self.assertEqual(answer(), "80")
@@ -168,8 +168,19 @@ class TwoSeatsAreDown(KeeperTest):
         self.assertIn("abreast serve-alone", lab.output_of(left, "status"))
         return lab, left, client, answer
 
-    def test_answers_wait_until_the_keeper_is_back(self):
+    def test_answers_wait_until_the_other_replica_is_back(self):
         lab, _, _, answer = self.lose_all_but("primary")
+        self.boot(lab, "a", "b")
+        self.assertEqual(answer(), "22")
+        self.assertEqual(released_alone(lab.status()), 0)
+
+    def test_or_the_keeper_if_the_backup_had_been_dropped_before(self):
+        lab, _ = self.start_counting()
+        client = self.connect(lab, timeout_s=30)
+        lab.kill("backup")
+        self.assertEqual(ask(client, "next(numbers)"), 21)
+        lab.fault("kill keeper")
+        answer = self.assert_unanswered(client, "next(numbers)")
         self.boot(lab, "k")
         self.assertEqual(answer(), "22")
         self.assertEqual(released_alone(lab.status()), 0)

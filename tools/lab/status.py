@@ -5,6 +5,7 @@ import os
 import select
 import socket
 import time
+from typing import Any
 
 from lab.layout import BARE_MODES, CLIENT_ADDRESSES, SERVICE_ADDRESS
 from lab.namespaces import entered
@@ -96,6 +97,15 @@ def newest(answers, role=None):
     return max(found, key=lambda answer: answer["epoch"] or 0, default={})
 
 
+def is_paired(status: dict[str, Any]) -> bool:
+    """Protected, but that the third seat may be away: all that two living machines can be."""
+    if not status["serving"] or not status["backup"]:
+        return False
+    replicas = [status["machines"].get(status[role]) or {} for role in ("primary", "backup")]
+    is_well = all(each.get("protected") or each.get("obstacle") == "seat_away" for each in replicas)
+    return is_well and replicas[0]["epoch"] == replicas[1]["epoch"] and replicas[1]["role"] == "backup"
+
+
 def is_protected(answers):
     primary = newest(answers, "primary")
     backup = answers.get(primary.get("backup")) or {}
@@ -123,8 +133,14 @@ def lab_status(state):
         status = _fleet_status(pairs, answers)
     else:
         status = _pair_status(state, answers, SERVICE_ADDRESS)
-    status["protected"] &= all(keepers.values())
+    status["protected"] &= all(map(_has_its_seats, keepers.values()))
     return status | {"client_addresses": CLIENT_ADDRESSES, "mode": state.mode, "machines": answers, "keepers": keepers}
+
+
+def _has_its_seats(keeper: dict[str, Any] | None) -> bool:
+    """The replicas take a moment to miss a keeper that has gone, or has come back empty."""
+    seats = keeper.get("keeps", {"": keeper}).values() if keeper else [None]
+    return all(seat and seat["keeping"]["promised_epoch"] is not None and not seat["note"] for seat in seats)
 
 
 def _fleet_status(pairs, answers):
