@@ -390,7 +390,9 @@ void Faults::black_out(Host& victim, Duration length) {
   const Kind spoilage = choose("spoilage", random_.one_of({Kind::kBlackout, Kind::kBlackout,
                                                            Kind::kWipeDisk, Kind::kRollBackDisk}));
   // A service that has yet to save anything has said nothing, and takes an operator to start again.
-  const bool strikes = disks > 0 || !single_;
+  const bool strikes = !single_ || std::ranges::any_of(world_.hosts, [](const auto& host) {
+    return host->disk().synced_image() != nullptr;
+  });
   is_blacked_out_ |= strikes;
   for (const auto& host : world_.hosts) {
     const std::string name = "off." + host->name();

@@ -83,8 +83,11 @@ Host* Oracle::holder(const replica::Member& member) const {
 
 // A founder that has yet to be protected may have the only state.
 bool Oracle::can_recover() const {
+  const bool has_saved = std::ranges::any_of(
+      world_.hosts, [](const auto& host) { return host->disk().synced_image() != nullptr; });
   return (primary() != nullptr && !primary()->is_spare()) ||
-         (holders_.machines_robbed() <= 1 && last_epoch_released_in_ > 0);
+         (holders_.machines_robbed() <= (has_released_after(0) ? 1 : 0) &&
+          (has_saved || has_released_after(0)));
 }
 
 bool Oracle::is_protected() const {

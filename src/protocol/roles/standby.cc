@@ -51,7 +51,11 @@ Time Standby::advance() {
   return std::min(replica_.health.gateway_probe.probe(), now + replica_.settings.heartbeat);
 }
 
-bool Standby::winner_is_silent() const { return replica_.seats.primary_is_lost(); }
+// The news of the record may come ahead of the winner's own word.
+bool Standby::winner_is_silent() const {
+  return replica_.seats.primary_is_lost() &&
+         replica_.clocks.now > session_.epoch_began_at() + kSeatIsSilentAfter;
+}
 
 // The record may name it as the backup, if it was enrolled just as it gave up a join.
 void Standby::claim() {
@@ -74,14 +78,9 @@ bool Standby::may_rejoin() const {
          replica_.clocks.now >= session_.epoch_began_at() + deference;
 }
 
-// The disk has its state, or a later commit has been cleared.
-bool Standby::guest_is_needed() const {
-  return !replica_.settings.stores && replica_.seats.own_word().stock.floor <= session_.state();
-}
-
-// Until two other machines are whole, a keeper's tail needs this one's state.
-bool Standby::may_end() const {
-  return !winner_is_silent() && !session_.swapping() &&
+// Until then a keeper's tail needs this machine's state.
+bool Standby::two_others_are_whole() const {
+  return !replica_.seats.primary_is_lost() &&
          std::ranges::any_of(replica_.seats.others(), [&](const OtherSeat& seat) {
            return seat.name != session_.record().primary.name && seat.counts && seat.is_heard &&
                   seat.tail.is_whole && seat.tail.last().epoch == session_.record().epoch;

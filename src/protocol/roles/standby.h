@@ -23,7 +23,7 @@ class Standby : public Role {
   void on_link_down(const std::string& reason) override;
   bool on_message(const Message& message) override;
   bool prepare_to_revive() override { return true; }
-  bool may_end() const override;
+  bool may_end() const override { return two_others_are_whole() && !session_.swapping(); }
   void describe(Status& status) const override;
 
  private:
@@ -37,7 +37,8 @@ class Standby : public Role {
   }
   void bring_guest_to_rest();
   bool guest_is_stuck() const;  // on its way there
-  bool guest_is_needed() const;
+  bool two_others_are_whole() const;
+  bool guest_is_needed() const { return !replica_.settings.stores && !two_others_are_whole(); }
   bool on_welcome(const Welcome& welcome);
   void hang_up();
 

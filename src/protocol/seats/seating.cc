@@ -42,7 +42,8 @@ std::optional<size_t> place_for(const Table& table, const Word& newcomer) {
   for (size_t index = 0; index < seats.size(); ++index) {
     const Seat& seat = seats[index];
     if (seat.name == newcomer.name || seat.address == newcomer.address) {
-      const bool is_taken = table.is_own(seat) || table.in_step(table.acquaintances.with_id(seat.id));
+      const bool is_taken =
+          table.is_own(seat) || table.in_step(table.acquaintances.with_id(seat.id));
       return is_taken ? std::nullopt : std::optional(index);
     }
     if (!table.is_own(seat) && !is_backup(table.record, seat.name) &&
@@ -79,8 +80,8 @@ std::optional<std::vector<Seat>> with_newcomer(const Table& table, const Word& w
   return seats;
 }
 
-// A tail that ends later has all that an earlier one has. One that is silent beside a pair which has
-// overtaken it must not hold up a cold start.
+// A tail that ends later has all that an earlier one has. One that is silent beside a pair which
+// has overtaken it must not hold up a cold start.
 bool keeps(const Table& table, const Seat& seat) {
   const auto end_of = [&](const Seat& some) {
     const Acquaintance* one = table.acquaintances.with_id(some.id);
@@ -92,7 +93,9 @@ bool keeps(const Table& table, const Seat& seat) {
   };
   if (table.is_own(seat) || std::ranges::any_of(table.record.seats, ends_later)) return false;
   if (!table.record.backup) return seat.keeps || end.epoch == table.record.epoch;
-  if (table.sitting_in(seat) == nullptr) return seat.keeps && !table.pair_holds(end);
+  const Acquaintance* one = table.acquaintances.with_id(seat.id);
+  if (one == nullptr || table.acquaintances.heard(*one) == nullptr)
+    return seat.keeps && !table.pair_holds(end);
   return end != store::Position{};
 }
 

@@ -40,7 +40,8 @@ void Seats::on_message(Bytes message) {
     if (const std::optional<Record> record = decode_record(word->record)) learn(*record);
   }
   if (theirs.lineage == stamp_.lineage) floor_ = std::max(floor_, word->stock.floor);
-  const Acquaintances::News news = acquaintances_.on_word(std::move(*word), !theirs.is_later_than(stamp_));
+  const Acquaintances::News news =
+      acquaintances_.on_word(std::move(*word), !theirs.is_later_than(stamp_));
   has_news_ |= news != Acquaintances::News::kNothing;
   owes_word_ |= news == Acquaintances::News::kNewLife;
   if (news != Acquaintances::News::kGoneBack) return;
@@ -157,6 +158,7 @@ void Seats::compose(const Standing& standing) {
   stance.claim_has_vote = claim_ == Claim::kPromising || claim_ == Claim::kWon;
   stance.stores = settings_.stores;
   stance.is_leaving = standing.is_leaving;
+  stance.hears_replica = record_ && !replica::primary_is_lost(table());
   // A pair without disks releases what no commit has.
   if (stance.is_replica() && record_->backup && record_->disks.empty())
     floor_ = std::max(floor_, record_->end_of_epoch());
@@ -252,8 +254,8 @@ void Seats::pursue_claim() {
   Stance& stance = own_.stance;
   if (claim_ == Claim::kAsking) {
     const uint64_t first = first_free_epoch(table(), acquaintances_.life());
-    const bool is_used = stance.promised.restoration == stance.claim.restoration &&
-                         stance.promised.epoch >= first;
+    const bool is_used =
+        stance.promised.restoration == stance.claim.restoration && stance.promised.epoch >= first;
     stance.claim.epoch = std::max(stance.claim.epoch, is_used ? stance.promised.epoch + 1 : first);
     const Word* voter = stance.may_vote() ? find_voter(table()) : nullptr;
     voters_seat_ = voter != nullptr ? voter->stance.seat_id : 0;
@@ -304,7 +306,8 @@ Record Seats::with_disks(Record next) const {
 }
 
 bool Seats::may_restore_record() const {
-  if (claim_ == Claim::kWon && (voters_seat_ != 0 || authority_ == Authority::kRevival)) return true;
+  if (claim_ == Claim::kWon && (voters_seat_ != 0 || authority_ == Authority::kRevival))
+    return true;
   const bool is_only_seat = record_ && record_->seats.size() == 1 && own_.stance.is_seated != 0;
   return is_only_seat || clocks_.now < backed_at() + kBackingRestoresWithin;
 }
@@ -325,7 +328,14 @@ bool Seats::epoch_is_spoilt() const {
          (cold_since_ && clocks_.awake > *cold_since_ + kSeatsAreHeardWithin);
 }
 
-bool Seats::primary_is_lost() const { return record_ && replica::primary_is_lost(table()); }
+// This machine may be the one that is cut off, or have only just woken.
+bool Seats::primary_is_lost() const {
+  return record_ && replica::primary_is_lost(table()) &&
+         std::ranges::none_of(record_->seats, [&](const Seat& seat) {
+           const Word* word = table().sitting_in(seat);
+           return word != nullptr && word->stance.hears_replica != 0;
+         });
+}
 
 bool Seats::is_relied_on() const {
   const Seat* seat = record_ ? record_->seat_with(own_.stance.seat_id) : nullptr;
@@ -343,8 +353,8 @@ bool Seats::is_fenced(const Record& record) const {
 void Seats::survey() {
   others_.clear();
   backed_at_ = Time::min();
-  is_complete_ = record_->seats.size() == kSeats && own_.stance.backs_record() &&
-                 own_.stance.can_write != 0;
+  is_complete_ =
+      record_->seats.size() == kSeats && own_.stance.backs_record() && own_.stance.can_write != 0;
   bool is_spoilt = has_promised_later();
   bool one_is_cold = false;
   bool one_backs = false;
