@@ -29,6 +29,7 @@ class Recovery {
   // It `is_urgent` if this replica has just found its primary lost.
   Recovery(Replica& replica, bool is_urgent) : replica_(replica), is_urgent_(is_urgent) {}
 
+  bool is_urgent() const { return is_urgent_; }
   Step step() const { return step_; }
   bool is_under_way() const { return step_ > Step::kReady; }
   // Something may be stored, no replica is heard, and none is writing the record.

@@ -11,14 +11,16 @@ namespace abreast::replica {
 
 class Spare : public Role {
  public:
-  // Throws away whatever the replica had, and starts a new guest. But a stale standby whose guest is
-  // at rest keeps all until it can load a later state, and stands by again if its primary is back.
+  // Throws away whatever the replica had, and starts a new guest. But a stale standby whose guest
+  // is at rest keeps all until it can load a later state, and stands by again if its primary is
+  // back.
   explicit Spare(Replica& replica);
 
   Time advance() override;
   // It drops those that it wants. A client whose repeat is dropped waits as long again.
   bool wants_packets() override {
-    return !replica_.crash_trial.expects_return() || !replica_.input_queue.has_room();
+    return !(replica_.crash_trial.expects_return() || recovery_.is_urgent()) ||
+           !replica_.input_queue.has_room();
   }
   bool awaits_probes() const override { return true; }
   void on_guest_output(const Output& output) override { recovery_.on_guest_output(output); }
