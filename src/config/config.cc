@@ -134,6 +134,10 @@ void read_keys(Document& file, Config& config) {
   file.optional("storage.key_credential").name(storage.key_credential, kMaxNameBytes);
   file.optional("storage.key_command").command(storage.key_command);
   file.optional("storage.checkpoint_every_ms").duration(storage.checkpoint_every, 1ms, 60'000ms);
+  const Key wait_for_other_disk = file.optional("storage.wait_for_other_disk_ms");
+  wait_for_other_disk.must(!wait_for_other_disk.present(),
+                           "be left out: only `abreast restore-record --revive` goes on without a "
+                           "machine that may have later answers");
   file.optional("storage.log_unread_code").flag(storage.log_unread_code);
 
   file.optional("timing.profile").choice(timing.profile, {"default", "fast"});

@@ -123,13 +123,9 @@ void Loop::look_at_memory(Time now) {
     spdlog::warn("This machine can no longer hold the guest twice: give it more memory.");
     node_.leave();
   }
-  // A primary that stores can't answer without its shadow.
-  if (!environment_.uses_shadow() || (is_primary && config_.storage.is_on())) return;
-  // A backup that has just won the record may still be installing from its shadow.
-  if (is_primary && !record->backup && node_.status().role == "primary") {
-    environment_.refuse_joiners();
-    environment_.give_up_shadow();
-  } else if (memory.is_running_out() && node_.forgo_checkpoints()) {
+  // A primary can't answer without its shadow, from which a keeper's commits are made too.
+  if (environment_.uses_shadow() && !is_primary && memory.is_running_out() &&
+      node_.forgo_checkpoints()) {
     spdlog::warn("The memory is running out before the pair has parted, so the shadow goes now.");
     environment_.give_up_shadow();
   }
@@ -255,6 +251,8 @@ Answer Loop::answer(const std::string& command) {
     node_.join_only_in(order->join_epoch);
   } else if (auto change = admin::LimitChange::from_command(command)) {
     set_limit(*change);
+  } else if (command == "serve-alone") {
+    if (const std::optional<std::string> refusal = node_.serve_alone()) throw Error(*refusal);
   } else if (command == "checkpoint" || command == "overwrite-backup") {
     using enum replica::Overwrite;
     if (!node_.request_checkpoint(command == "checkpoint" ? kIfTwinsDiffer : kAlways))
@@ -305,6 +303,8 @@ Answer Loop::describe(bool with_histograms) {
       .neglect = environment_.guest().neglect(),
       .advice = environment_.advice(node_),
       .gauges = environment_.guest().gauges(),
+      .keeping = environment_.keeper_status(),
+      .keeping_limit_bytes = environment_.keeping_limit_bytes(),
       .batched_protects = environment_.link().guest_batched_protects(),
       .resync_done_bytes = resync.done_bytes,
       .resync_total_bytes = resync.total_bytes,
