@@ -70,7 +70,48 @@ spin_test(catches_overtime_not_awaited turns.pml breaks the_faulty_machine -DSTA
 spin_test(catches_winner_keeps_its_turn turns.pml breaks the_faulty_machine -DWINNER_KEEPS_ITS_TURN)
 spin_test(catches_standby_asks_late turns.pml breaks sound_machines_pair -DSTANDBY_ASKS_LATE)
 
+set(loses "any_two|history_does_not_fork|won_once")
+spin_test(keepers keepers.pml holds -DLAST=2)
+spin_test(reaches_a_rebuild keepers.pml breaks rebuilt -DLAST=2 -DPROBE_REBUILT)
+spin_test(keepers_in_memory memory.pml holds)
+spin_test(reaches_a_rebuild_after_a_switchover memory.pml breaks has_rebuilt
+  -DEPOCHS=4 -DLAST=2 -DPROBE_REBUILT_AFTER_SWITCHOVER)
+
+set(old_disk -DDISK_GOES_BACK -DNO_RESTARTS)
+set(old_etcd -DETCD_GOES_BACK -DNO_RESTARTS)
+set(old_keeper -DKEEPER_AND_ETCD_GO_BACK -DNO_RESTARTS -DEPOCHS=4 -DLAST=2)
+set(wiped_seat -DSEATINGS=1 -DNO_RESTARTS)
+set(fourth_machine -DSEATINGS=2 -DFOURTH_MACHINE -DNO_RESTARTS)
+spin_test(seats seats.pml holds)
+foreach(fault old_disk old_etcd old_keeper wiped_seat fourth_machine)
+  spin_test(seats_with_${fault} seats.pml holds ${${fault}})
+endforeach()
+
+# spin_catches(MODEL PATTERN OPTIONS MUTANT...)
+function(spin_catches model pattern options)
+  foreach(mutant ${ARGN})
+    string(TOLOWER ${mutant} name)
+    spin_test(catches_${model}_${name} ${model}.pml breaks ${pattern} -D${mutant} ${options})
+  endforeach()
+endfunction()
+
+spin_catches(keepers ${loses} -DLAST=2 ALONE_BY_TIMER NO_FENCE STALE_GUEST_SERVES RELEASES_AFTER_VOTING
+  TAIL_FROM_NOW NO_WAY_BACK ANCHOR_NOT_CLEARED ANCHOR_NOT_ON_OWN_DISK
+  WIPED_DISK_VOTES SEATED_BY_ONE SEATED_WITHOUT_A_FLOOR PREDECESSORS_WORD_COUNTS)
+spin_catches(memory ${loses} "" NO_FENCE TAIL_FROM_NOW NO_OLD_BYTES TAIL_OUTRANKS_GUEST
+  JOINER_COUNTS JOINER_RELEASES KEEPER_REPLACES_TWIN)
+spin_catches(seats "${loses}|latest_speaks" "${old_disk}" RESTARTED_SEAT_VOTES RESTARTED_SEAT_KEEPS NO_FLOOR
+  PROMISES_NOT_HEARD COLD_START_WITHOUT_A_SWAP RECORD_READ_AFTER_VOTE
+  VOTE_HAS_NO_FLOOR HOLDER_NOT_RECORDED RECORDS_HOLDERS_IGNORED)
+spin_catches(seats "${loses}|latest_speaks" "${old_keeper}" RECORD_WRITTEN_BY_ONE)
+spin_catches(seats latest_speaks "${old_etcd}" LEASE_FROM_ETCD_ALONE)
+spin_catches(seats two_sound_machines "${old_etcd}" ONLY_THE_RECORDS_MACHINES_CLAIM)
+spin_catches(seats ${loses} "${wiped_seat}" SEATED_WITHOUT_A_FLOOR)
+spin_catches(seats ${loses} "${fourth_machine}" SEATED_BY_ONE SEAT_KEEPS_ITS_ID)
+
 # What is not promised.
+spin_test(limit_snapshot_while_it_keeps seats.pml breaks ${loses} -DSNAPSHOT_WHILE_IT_KEEPS ${old_keeper})
+spin_test(limit_put_back_during_a_claim seats.pml breaks ${loses} -DPUT_BACK_DURING_A_CLAIM ${old_keeper})
 spin_test(limit_slow_join turns.pml breaks sound_machines_pair -DJOIN=5)
 spin_test(limit_crawling_spare turns.pml breaks sound_machines_pair -DCRAWLING_SPARE_COUNTS)
 spin_test(limit_missed_deadline pairing.pml breaks nobody_releases_alone|a_sound -DDEADLINE_PASSES_ANYWAY)
