@@ -213,7 +213,7 @@ Host& Faults::choose_victim() {
   if (world_.scenario.only_faulty) return *world_.hosts.at(*world_.scenario.only_faulty);
   Host* primary = world_.oracle->primary();
   Host* backup = world_.oracle->partner();
-  bool spare_primary = backup == nullptr && (single_ || random_.percent(40));
+  const bool spare_primary = single_ ? !was_protected_ : backup == nullptr && random_.percent(40);
   if (primary != nullptr && !spare_primary && random_.percent(55)) return *primary;
   if (backup != nullptr && random_.percent(70)) return *backup;
   for (;;) {
@@ -389,10 +389,7 @@ void Faults::black_out(Host& victim, Duration length) {
   const size_t disks = world_.oracle->record().disks.size();
   const Kind spoilage = choose("spoilage", random_.one_of({Kind::kBlackout, Kind::kBlackout,
                                                            Kind::kWipeDisk, Kind::kRollBackDisk}));
-  // A service that has yet to save anything has said nothing, and takes an operator to start again.
-  const bool strikes = !single_ || std::ranges::any_of(world_.hosts, [](const auto& host) {
-    return host->disk().synced_image() != nullptr;
-  });
+  const bool strikes = !single_ || world_.oracle->has_begun();
   is_blacked_out_ |= strikes;
   for (const auto& host : world_.hosts) {
     const std::string name = "off." + host->name();
