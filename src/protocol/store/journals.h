@@ -18,6 +18,9 @@ class Journals final : public checkpoint::Sink {
   // While no thread drives it: the shadow is being made zeros.
   void forget_shadow();
 
+  const Trail& trail() const { return trail_; }
+  Bytes shadow() const { return tracker_.image().shadow; }
+
   // For a Loader.
   Keeping& keeping() { return keeping_; }
   Journal* own() { return own_ ? &*own_ : nullptr; }  // with storage

@@ -52,10 +52,13 @@ bool Keeping::shadow_fits(const Holding& tail) const {
 }
 
 void Keeping::survey_keeper(const std::string& address, const Holding& holding) {
+  const Question question{address, {holding.is_whole, Reach::only(holding.last())}};
   {
     const std::lock_guard lock(mutex_);
-    wanted_survey_ = {address, {holding.is_whole, Reach::only(holding.last())}};
-    found_.reset();
+    if (question_ == question && (is_asking_ || (found_ && found_->condition == Condition::kWhole)))
+      return;
+    if (std::exchange(question_, question) != question) found_.reset();
+    is_asking_ = true;
   }
   setup_.wake_sender();
 }
@@ -114,11 +117,12 @@ uint64_t Keeping::lineage() const {
 
 Time Keeping::advance_survey(Time now) {
   std::unique_lock lock(mutex_);
-  const auto wanted = std::exchange(wanted_survey_, std::nullopt);
-  is_surveying_ |= wanted.has_value();
-  if (!is_surveying_) return Time::max();
+  if (!is_asking_) return Time::max();
+  const Question question = question_;
+  if (found_ && now < ask_again_at_) return ask_again_at_;
   lock.unlock();
-  if (wanted) surveyor_.begin(wanted->first, lineage(), wanted->second);
+  if (std::exchange(asked_, question) != question)
+    surveyor_.begin(question.first, lineage(), question.second);
   Found found;
   try {
     const std::optional<KeeperReader::Commit> commit = surveyor_.poll_commit(now);
@@ -129,9 +133,12 @@ Time Keeping::advance_survey(Time now) {
   } catch (const Error& error) {
     found = {Condition::kEmpty, error.what()};
   }
+  asked_.reset();
+  ask_again_at_ = now + kRepeatSurveyWithin;
   lock.lock();
-  is_surveying_ = false;
-  if (!wanted_survey_) found_ = std::move(found);
+  if (question_ != question) return now;
+  is_asking_ = false;
+  found_ = std::move(found);
   lock.unlock();
   setup_.wake_node();
   return now;

@@ -73,6 +73,8 @@ class Keeping {
   void wake_node() const { setup_.wake_node(); }
 
  private:
+  using Question = std::pair<std::string, Holding>;  // of a survey
+
   void send(const std::string& address, Buffer message);
   uint64_t lineage() const;
   Time advance_survey(Time now);
@@ -86,14 +88,16 @@ class Keeping {
 
   KeeperStatus keeper_status_;  // these two are the node's thread's
   uint64_t keeper_changes_ = 0;
+  std::optional<Question> asked_;  // and these the sender's
+  Time ask_again_at_{};
 
   mutable std::mutex mutex_;
   Pins pins_;
   std::vector<Position> way_back_;
   std::optional<uint64_t> bytes_since_anchor_;
   Connections loaded_;
-  std::optional<std::pair<std::string, Holding>> wanted_survey_;
-  bool is_surveying_ = false;
+  Question question_;
+  bool is_asking_ = false;
   std::optional<Found> found_;
 };
 

@@ -40,6 +40,7 @@ std::vector<std::string> MemoryDisk::list() {
 }
 
 void MemoryDisk::create(const std::string& name, Bytes contents) {
+  ++syncs;
   require_room(contents.size());
   files[name] = {{contents.begin(), contents.end()}, contents.size()};
   removed_.clear();
@@ -54,6 +55,7 @@ void MemoryDisk::append(const std::string& name, Bytes bytes) {
 }
 
 void MemoryDisk::sync(const std::string& name) {
+  ++syncs;
   if (fails) throw Error("Cannot sync: Input/output error.");
   File& file = find(name);
   file.synced_bytes = file.bytes.size();

@@ -36,6 +36,7 @@ class MemoryDisk final : public Disk {
   std::map<std::string, File> files;
   uint64_t capacity_bytes = UINT64_MAX;
   bool is_volatile = false;  // it is a process's memory, so a file that is removed is gone at once
+  uint64_t syncs = 0;        // so far, with those of create()
   bool fails = false;        // every write and sync
 
  private:

@@ -166,21 +166,27 @@ void Trail::drop_way_back() {
   drop_steps();
 }
 
-// The later commits are forgotten, since the shadow's history now goes another way.
-std::optional<Trail::Return> Trail::go_back(const Reach& reach, MutableBytes shadow) {
+std::optional<Trail::Return> Trail::put_back(const Reach& reach, MutableBytes copy) const {
   const std::vector<Position> commits = way_back();
   const auto found =
       std::ranges::find_if(commits, [&](const Position& each) { return reach.has(each); });
   if (found == commits.end()) return std::nullopt;
-  break_off();
   Return back{*found};
-  for (auto left = found - commits.begin();; --left, steps_.pop_back()) {
-    OldLines& old = *steps_.back().old;
-    old.put_back(shadow);
-    old.list(back.changes);
-    old.clear();
-    if (left == 0) return back;
+  for (auto step = steps_.rbegin();; ++step) {
+    step->old->put_back(copy);
+    step->old->list(back.changes);
+    if (step->commit == back.commit) return back;
   }
+}
+
+// The later commits are forgotten, since the shadow's history now goes another way.
+std::optional<Trail::Return> Trail::go_back(const Reach& reach, MutableBytes shadow) {
+  std::optional<Return> back = put_back(reach, shadow);
+  if (!back) return std::nullopt;
+  break_off();
+  while (steps_.back().commit != back->commit) steps_.pop_back();
+  steps_.back().old->clear();
+  return back;
 }
 
 }  // namespace abreast::store

@@ -54,6 +54,8 @@ class Trail {
   };
   // To the last of those that `reach` has, if any. That is a break.
   std::optional<Return> go_back(const Reach& reach, MutableBytes shadow);
+  // The same, but only in a copy of the shadow.
+  std::optional<Return> put_back(const Reach& reach, MutableBytes copy) const;
 
  private:
   // A commit, and what has changed from then until the next step.
