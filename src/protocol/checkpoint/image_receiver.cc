@@ -261,7 +261,7 @@ void ImageReceiver::begin_resync(const Extents& extents) {
   std::optional<WarmCopy> warm_copy = std::exchange(tracker_.warm_copy(), std::nullopt);
   // A warm guest equals its shadow, wherever that is kept. A standby's has been reviewed.
   if (warm_copy || leftovers_) own_extents_ = without(log_.extents(), extents);
-  if (sink_ != nullptr) sink_->break_off();
+  if (sink_ != nullptr) sink_->break_off(is_fed_);
   prepare_shadow(extents, true);
   log_.begin(is_fed_ ? 0 : history_, extents);
   pages_.clear();

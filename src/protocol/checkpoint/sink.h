@@ -21,8 +21,9 @@ class Sink {
   // If it has any, each line must be saved there before it changes. They last until the next call
   // of commit() or step().
   virtual OldLines* old_lines() { return nullptr; }
-  // What the shadow is given next doesn't lead on from its last checkpoint, as in a join.
-  virtual void break_off() {}
+  // What the shadow is given next doesn't lead on from its last checkpoint, as in a join. A copy
+  // that `is_fed` has two whole replicas ahead of it, and so needs no way back.
+  virtual void break_off(bool /*is_fed*/) {}
   // The shadow has become zeros outside `extents`. A new sink takes it to hold anything inside.
   virtual void keep_only(const Extents& extents) = 0;
   // Those lines of the shadow have changed. `words` is empty, or says where in each of them.

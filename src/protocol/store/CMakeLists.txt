@@ -7,8 +7,10 @@ abreast_library(store
 abreast_test(store_test SOURCES archive_test.cc input_ring_test.cc store_test.cc USES store)
 abreast_test(keeper_test SOURCES keeper_test.cc USES store)
 if(ABREAST_TESTS)
-  target_compile_definitions(store_test PRIVATE
-    SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}/samples")
+  foreach(test store_test keeper_test)
+    target_compile_definitions(${test} PRIVATE SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}/samples")
+  endforeach()
   add_custom_target(store-sample VERBATIM
-    COMMAND store_test --gtest_also_run_disabled_tests --gtest_filter=*WritesTheSampleOfThisVersion)
+    COMMAND store_test --gtest_also_run_disabled_tests --gtest_filter=*WritesTheSampleOfThisVersion
+    COMMAND keeper_test --gtest_also_run_disabled_tests --gtest_filter=*WritesTheSampleOfThisVersion)
 endif()

@@ -16,11 +16,20 @@ constexpr uint64_t kMostOldBytesBesideStore = 256 << 20;
 
 Journals::Journals(Keeping& keeping, checkpoint::Tracker& tracker)
     : keeping_(keeping), tracker_(tracker) {
+  std::optional<Keeping::LeftShadow> left = keeping.take_left_shadow();
   forget_shadow();
   tracker.set_sink(this);
+  if (!left) return;
+  trail_ = std::move(left->trail);
+  tracker.shadow_log().begin(0, left->extents);
+  tend_trail();
 }
 
-Journals::~Journals() { keeping_.publish_trail({}, std::nullopt); }
+void Journals::leave_shadow() {
+  break_off(false);
+  if (own_ || trail_.way_back().empty()) return keeping_.publish_trail({}, std::nullopt);
+  keeping_.leave_shadow({std::exchange(trail_, {}), tracker_.shadow_log().extents()});
+}
 
 void Journals::forget_shadow() {
   if (Store* store = keeping_.store()) own_.emplace(*store, tracker_.image().shadow);
@@ -33,6 +42,7 @@ void Journals::forget_shadow() {
 }
 
 std::optional<Trail::Return> Journals::go_back(const Reach& reach) {
+  tend_trail();
   tail_.reset();
   std::optional<Trail::Return> back = trail_.go_back(reach, tracker_.image().shadow);
   tend_trail();
@@ -55,8 +65,9 @@ void Journals::on_loaded(Loaded loaded) {
   keeping_.keep_loaded_connections(std::move(loaded.connections));
 }
 
-void Journals::break_off() {
+void Journals::break_off(bool is_fed) {
   trail_.break_off();
+  if (is_fed) trail_.forget_before_break();
   tend_trail();
 }
 
@@ -154,6 +165,7 @@ void Journals::tend_tail() {
 
 void Journals::tend_trail() {
   const Keeping::Pins pins = keeping_.pins();
+  if (std::exchange(lineage_, pins.lineage) != pins.lineage) trail_.forget_before_break();
   trail_.pin_anchor(pins.anchor);
   trail_.pin_cleared(pins.cleared);
   if (own_ && trail_.old_bytes() > kMostOldBytesBesideStore) trail_.drop_way_back();

@@ -13,9 +13,11 @@ class Journals final : public checkpoint::Sink {
  public:
   // Both must outlive it. It makes itself the tracker's sink.
   Journals(Keeping& keeping, checkpoint::Tracker& tracker);
-  ~Journals() override;
 
-  // While no thread drives it: the shadow is being made zeros.
+  // These two are for the node's thread, while no other drives it.
+  // Its guest has ended. The next Journals of the same shadow take the way back up.
+  void leave_shadow();
+  // The shadow is being made zeros.
   void forget_shadow();
 
   const Trail& trail() const { return trail_; }
@@ -38,7 +40,7 @@ class Journals final : public checkpoint::Sink {
 
   bool writes() const override { return own_ || tail_; }
   checkpoint::OldLines* old_lines() override { return trail_.old_lines(); }
-  void break_off() override;
+  void break_off(bool is_fed) override;
   void keep_only(const checkpoint::Extents& extents) override;
   void note(checkpoint::PageNumber page, checkpoint::LineMask lines,
             std::span<const checkpoint::WordMask> words) override;
@@ -57,6 +59,7 @@ class Journals final : public checkpoint::Sink {
   checkpoint::Tracker& tracker_;
   std::optional<Journal> own_;
   Trail trail_;
+  uint64_t lineage_ = keeping_.pins().lineage;
   bool knows_shadow_ = false;
   bool last_mark_is_described_ = false;  // so a keeper can be given it
   Time tend_at_{};

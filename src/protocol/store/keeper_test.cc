@@ -311,6 +311,33 @@ TEST_P(KeeperTest, ALoadThatBreaksOffLeavesTheBaseForAnother) {
   EXPECT_TRUE(state_of(a) == states[last]);
 }
 
+TEST(KeeperWithoutStorageTest, AShadowsWayBackOutlastsItsGuestButNotItsService) {
+  for (const bool changes_service : {false, true}) {
+    TestSeats test(1, false);
+    auto& [a, b, k] = test.seats;
+    test.write(a, 100);
+    test.link(a, b);
+    a->keeping->pin_anchor(test.checkpoint());
+    test.start_guest(b);
+    test.promise(k, ++test.epoch);
+    test.write(a, 20);
+    test.link(a, b);  // a join, which comes to no checkpoint
+    test.run_for(20ms);
+    test.start_guest(b);
+    test.serve_alone(a);
+    a->keeping->start_keeping(k.address, test.term());
+    test.write(a);
+    const Position last = test.save(a).value();
+    ASSERT_TRUE(test.await_kept(a, last));
+    const Holding holding = k->keeping->keeper_status().holding;
+    ASSERT_FALSE(holding.is_whole);
+    if (changes_service) b->keeping->write_promise({{TestSeats::kLineage + 1, 0, 1}, ""});
+    EXPECT_EQ(test.load(b, LoadPlan{Base::kOwnShadow, "", k.address, holding}).has_value(),
+              changes_service);
+    EXPECT_EQ(test.state_of(b) == test.states[last], !changes_service);
+  }
+}
+
 TEST_P(KeeperTest, ABaseThatTheTailDoesNotFitIsRefused) {
   pair_up();
   hang_up();
@@ -452,6 +479,68 @@ TEST_P(KeeperTest, ASeatSaysWhenItHasForgottenSomething) {
   }
 }
 
+std::filesystem::path sample_of(uint32_t version) {
+  return std::filesystem::path(SAMPLES) / (std::to_string(version) + ".keeper");
+}
+
+// The loser's store, whose last commit is of a history that ended, and the keeper's two folders.
+std::map<std::string, MemoryDisk*> sample_disks(TestSeats& test) {
+  return {{"store", &test.seats[0].own_disk},
+          {"promise", &test.seats[2].promise_disk},
+          {"kept", &test.seats[2].log_disk}};
+}
+
+TEST(KeepersSampleTest, OpensASampleOfEachVersion) {
+  TestState expected{Buffer(kImageBytes), {{5, {5, 6, 7}}}};
+  std::fill_n(&expected.image[checkpoint::kPageBytes], 100, 1);
+  expected.image[70] = 3;
+  for (uint32_t version = 1; version <= kFormatVersion; ++version) {
+    TestSeats test(1, true);
+    auto& [a, b, k] = test.seats;
+    for (const auto& [folder, disk] : sample_disks(test)) {
+      *disk = {};
+      for (const auto& path : std::filesystem::directory_iterator(sample_of(version) / folder)) {
+        std::ifstream file(path.path(), std::ios::binary);
+        disk->create(path.path().filename(), Buffer(std::istreambuf_iterator<char>(file), {}));
+      }
+    }
+    test.start(a);
+    test.start(k);
+    const KeeperStatus status = k->keeping->keeper_status();
+    EXPECT_THAT(status.promise, Optional(Promise{{TestSeats::kLineage, 0, 2}, "promise 2"}));
+    ASSERT_EQ(status.holding, (Holding{false, {{0, 1, 1}, {{0, 1, 1}, {0, 2, 3}}}}));
+    ASSERT_EQ(test.load(a, LoadPlan{Base::kOwnDisk, "", k.address, status.holding}), std::nullopt);
+    EXPECT_TRUE(test.state_of(a) == expected);
+  }
+}
+
+// Run by hand, and only for a version that has not been released.
+TEST(KeepersSampleTest, DISABLED_WritesTheSampleOfThisVersion) {
+  TestSeats test(1, true);
+  auto& [a, b, k] = test.seats;
+  a->guest.write(checkpoint::kPageBytes, Buffer(100, 1));
+  test.link(a, b);
+  b->keeping->pin_anchor(test.checkpoint());
+  test.hang_up();
+  test.serve_alone(a);
+  a->guest.write(900, Buffer{2});
+  test.save(a);
+  test.promise(k, ++test.epoch);
+  test.serve_alone(b);
+  b->keeping->start_keeping(k.address, test.term());
+  b->guest.write(70, Buffer{3});
+  b->rows.push_back({5, 6, 7});
+  ASSERT_TRUE(test.await_kept(b, test.save(b).value()));
+  remove_all(sample_of(kFormatVersion));
+  for (const auto& [folder, disk] : sample_disks(test)) {
+    create_directories(sample_of(kFormatVersion) / folder);
+    for (const auto& [name, file] : disk->files) {
+      EXPECT_TRUE(std::ofstream(sample_of(kFormatVersion) / folder / name, std::ios::binary)
+                  << std::string(file.bytes.begin(), file.bytes.end()));
+    }
+  }
+}
+
 // One service's life: the pair parts at any step, either goes on with the keeper, which loses power
 // and messages, and then the winner is destroyed or the loser joins again.
 class Life : public TestSeats {
@@ -553,6 +642,7 @@ class Life : public TestSeats {
     ASSERT_TRUE(promise(keeper_, ++epoch));
     const bool uses_disk = stores_ && chance(60);
     if (uses_disk) lose_power(*primary_);
+    if (!stores_ && chance(50)) start_guest(*primary_);
     ASSERT_GE(holding().last(), cleared_);
     ASSERT_EQ(load(*primary_, LoadPlan{uses_disk ? Base::kOwnDisk : Base::kOwnShadow, "",
                                        keeper_.address, holding()}),

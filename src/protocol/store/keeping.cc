@@ -20,6 +20,19 @@ Keeping::Keeping(Setup setup)
 
 Keeping::~Keeping() { OPENSSL_cleanse(setup_.key.data(), setup_.key.size()); }
 
+// Another service's commits have the same positions.
+void Keeping::write_promise(const Promise& promise) {
+  keeper_.write_promise(promise);
+  std::unique_lock lock(mutex_);
+  if (std::exchange(pins_.lineage, promise.term.lineage) == promise.term.lineage) return;
+  lock.unlock();
+  forget_left_shadow();
+}
+
+void Keeping::forget_left_shadow() {
+  if (take_left_shadow()) publish_trail({}, std::nullopt);
+}
+
 const KeeperStatus& Keeping::keeper_status() {
   if (const uint64_t changes = keeper_.changes();
       std::exchange(keeper_changes_, changes) != changes)
@@ -156,7 +169,7 @@ Keeping::Pins Keeping::pins() const {
 
 void Keeping::forget_pins() {
   const std::lock_guard lock(mutex_);
-  pins_ = {};
+  pins_.cleared = pins_.anchor = {};
 }
 
 void Keeping::publish_trail(std::vector<Position> way_back,

@@ -5,10 +5,12 @@
 // Four threads meet here: the node's, the image's (see Journals), the keeper's and the sender's.
 #pragma once
 
+#include "protocol/checkpoint/extent.h"
 #include "protocol/store/keeper.h"
 #include "protocol/store/keeper_reader.h"
 #include "protocol/store/store.h"
 #include "protocol/store/tail_sender.h"
+#include "protocol/store/trail.h"
 
 namespace abreast::store {
 
@@ -34,7 +36,7 @@ class Keeping {
   ~Keeping();
 
   // For the node's thread, as in replica::KeeperPort.
-  void write_promise(const Promise& promise) { keeper_.write_promise(promise); }
+  void write_promise(const Promise& promise);
   const KeeperStatus& keeper_status();
   void discard_held(const Position& commit) { keeper_.discard(commit); }
   void pin_cleared(const Position& commit);
@@ -49,6 +51,15 @@ class Keeping {
   // As in replica::StorePort, with storage or without. The store is told too.
   void describe_checkpoint(const Manifest& manifest);
   Connections take_loaded_connections();
+  // Without storage a shadow may be this machine's only copy, so its way back outlasts its guest.
+  struct LeftShadow {
+    Trail trail;
+    checkpoint::Extents extents;
+  };
+  void leave_shadow(LeftShadow left) { left_ = std::move(left); }
+  std::optional<LeftShadow> take_left_shadow() { return std::exchange(left_, std::nullopt); }
+  // While there are no Journals: the shadow is being made zeros.
+  void forget_left_shadow();
 
   // For any thread: a message that another process has given to its `send`.
   void deliver(const std::string& from, Buffer message);
@@ -61,6 +72,7 @@ class Keeping {
   struct Pins {
     Position cleared;
     Position anchor;
+    uint64_t lineage = 0;  // of the last promise
   };
   Store* store() const { return setup_.store; }
   TailSender& sender() { return sender_; }
@@ -86,7 +98,8 @@ class Keeping {
   KeeperReader surveyor_{setup_.key, send_};
   KeeperReader reader_{setup_.key, send_};
 
-  KeeperStatus keeper_status_;  // these two are the node's thread's
+  std::optional<LeftShadow> left_;  // these three are the node's thread's
+  KeeperStatus keeper_status_;
   uint64_t keeper_changes_ = 0;
   std::optional<Question> asked_;  // and these the sender's
   Time ask_again_at_{};

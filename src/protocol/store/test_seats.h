@@ -90,6 +90,17 @@ class TestSeats {
     }
     process.keeping->step_keeper(now);
   }
+  // The process and its shadow stay.
+  void start_guest(Seat& seat) {
+    hang_up();
+    end_endpoint(seat);
+    seat->journals.value().leave_shadow();
+    seat->guest.leftovers().reset();
+    seat->guest.shadow_log().begin(0, {});
+    std::ranges::fill(seat->guest.live, 0);
+    write(seat);
+    seat->journals.emplace(*seat->keeping, seat->guest);
+  }
   void lose_power(Seat& seat) {
     hang_up();
     for (MemoryDisk* disk : {&seat.own_disk, &seat.promise_disk, &seat.log_disk})

@@ -57,6 +57,12 @@ void Trail::break_off() {
   anchor_.reset();
 }
 
+void Trail::forget_before_break() {
+  if (!last_mark_) *this = {};
+  drop_old_before(std::ranges::count(steps_, true, &Step::is_before_break));
+  drop_steps();
+}
+
 void Trail::begin(const Position& commit, std::optional<Changes> anchor) {
   *this = {};
   mark(commit);

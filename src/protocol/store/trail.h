@@ -33,6 +33,7 @@ class Trail {
   std::optional<Position> last_mark() const { return last_mark_; }
   // Later commits don't lead on from those so far.
   void break_off();
+  void forget_before_break();
   // It begins anew. The shadow is `commit`, and has come there from `anchor` if that is given.
   void begin(const Position& commit, std::optional<Changes> anchor);
   // As in replica::KeeperPort. A pin counts only once the shadow has been a commit that leads to
