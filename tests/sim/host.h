@@ -152,7 +152,7 @@ class Host final : public replica::Environment {
   void install_image() override;
   void keep_image_aside() override;
   size_t stale_image_bytes() override;
-  void discard_shadow() override {}  // each guest gets one that holds anything
+  void discard_shadow() override;
   void expect_warm_joiner(bool /*expects*/) override {}
   void reverse_image(uint64_t epoch) override;
   void start_feeding(uint64_t epoch) override;
@@ -246,6 +246,7 @@ class Host final : public replica::Environment {
     std::optional<store::Journals> journals;  // likewise
     std::optional<store::LoadPlan> plan;      // of the last load, and what it should give
     std::shared_ptr<const GuestMemory> planned_image;
+    std::unique_ptr<GuestMemory> left_shadow;
     std::optional<Copier> copier;
     std::optional<Feeder> feeder;
     std::shared_ptr<Link> feed_link;

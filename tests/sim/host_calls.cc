@@ -14,6 +14,9 @@ void Host::start_guest() {
   world_.oracle->before_discarding_state(*this);
   end_feed();
   process_->copier.reset();
+  if (process_->journals) process_->journals->leave_shadow();
+  if (process_->tracker && !settings_.stores)
+    process_->left_shadow = process_->tracker->leave_shadow();
   process_->journals.reset();
   process_->tracker.reset();
   process_->guest.emplace(world_, *this);
@@ -285,9 +288,14 @@ void Host::send_parcel(Lane lane, Parcel parcel) {
 Tracker& Host::tracker() {
   Process& process = *process_;
   if (process.tracker) return *process.tracker;
-  Tracker& made = process.tracker.emplace(world_, *process.guest);
+  Tracker& made = process.tracker.emplace(world_, *process.guest, std::move(process.left_shadow));
   process.journals.emplace(keeping_.real(), made);
   return made;
+}
+
+void Host::discard_shadow() {
+  keeping_.real().forget_left_shadow();
+  process_->left_shadow.reset();
 }
 
 void Host::end_copier() {

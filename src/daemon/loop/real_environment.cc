@@ -45,6 +45,7 @@ void RealEnvironment::keep_interface() const {
 }
 
 void RealEnvironment::drop_image() {
+  if (journals_) journals_->leave_shadow();
   image_.reset();
   journals_.reset();
 }
@@ -200,6 +201,7 @@ void RealEnvironment::hang_up() {
 void RealEnvironment::discard_shadow() {
   if (image_) return;
   preloader_.reset();
+  keeping().forget_left_shadow();
   or_throw(madvise(shadow_.bytes().data(), shadow_.bytes().size(), MADV_DONTNEED),
            "clear the shadow");
 }
