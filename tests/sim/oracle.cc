@@ -83,13 +83,19 @@ Host* Oracle::holder(const replica::Member& member) const {
 
 // A founder that has yet to be protected may have the only state.
 bool Oracle::can_recover() const {
-  return (primary() != nullptr && !primary()->is_spare()) ||
-         (holders_.machines_robbed() <= 1 && last_epoch_released_in_ > 0);
+  const auto lives = [](const Host* host) { return host != nullptr && !host->is_spare(); };
+  return lives(primary()) || (lives(backup()) && holders_.machines_robbed() <= 1) ||
+         (holders_.machines_robbed() <= 1 && has_begun());
 }
 
 bool Oracle::is_protected() const {
   auto says_so = [](const Host* host) { return host != nullptr && host->status().is_protected; };
-  return says_so(primary()) && says_so(backup());
+  // They take a moment to miss a seat.
+  const auto is_taken = [&](const replica::Seat& seat) {
+    const Host& host = *world_.hosts.at(seat.name.at(0) - 'a');
+    return host.running() && host.has_seat(seat);
+  };
+  return says_so(primary()) && says_so(backup()) && std::ranges::all_of(record_.seats, is_taken);
 }
 
 Duration Oracle::lead_of(Time stamp) const {
