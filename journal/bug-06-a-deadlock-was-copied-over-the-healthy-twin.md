@@ -1,5 +1,7 @@
 # A deadlock on the primary alone was copied over its healthy twin
 
+**Later:** what is left of this is [a limit, and costs the server only what a restart does on Linux](a-servers-own-bug-costs-no-more-than-on-linux.md).
+
 **How it showed.** The missing answer passed for a miscompare, and the checkpoint put the deadlock into both replicas. Nobody was answered again, while the status said `protected`.
 
 **Cause.** Only threads that compute counted as runaways. One that waits looked idle.

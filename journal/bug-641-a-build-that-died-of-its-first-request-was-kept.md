@@ -1,5 +1,7 @@
 # Bug 641: a build that died of its first request was kept
 
+**Later:** what is left of this is [a limit, and costs the server only what a restart does on Linux](a-servers-own-bug-costs-no-more-than-on-linux.md).
+
 **Found by** outside testing.
 
 **How it showed.** The build was ready, and exited at its first request. The state was lost, or the build crashed for ever, while the command said that nothing was lost.

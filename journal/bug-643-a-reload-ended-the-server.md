@@ -1,5 +1,7 @@
 # Bug 643: a reload ended the server
 
+**Later:** what is left of this is [a limit, and costs the server only what a restart does on Linux](a-servers-own-bug-costs-no-more-than-on-linux.md).
+
 **Found by** outside testing.
 
 **How it showed.** `systemctl reload abreast` made a JVM exit, and the disks got a checkpoint of it on its way out.

@@ -1,5 +1,7 @@
 # Bug 791: a state that every request crashes is kept
 
+**Later:** what is left of this is [a limit, and costs the server only what a restart does on Linux](a-servers-own-bug-costs-no-more-than-on-linux.md).
+
 Found by: a review of [the new trial](a-crash-is-tried-by-splitting-its-input.md).
 
 **How it shows.** A confirmed request leaves a bad pointer. The idle server lives, and any request crashes it. Each client is reset in turn, and barred after its third try. `guest.restart` does nothing, and between the crashes the status says `protected`.

@@ -1,5 +1,7 @@
 # Bug 82: a server's own bug ends both twins
 
+**Later:** what is left of this is [a limit, and costs the server only what a restart does on Linux](a-servers-own-bug-costs-no-more-than-on-linux.md).
+
 [A later design](a-crash-is-tried-by-splitting-its-input.md) has replaced the trial that is described here.
 
 Found by: outside testing.

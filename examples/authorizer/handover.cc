@@ -114,15 +114,17 @@ Handover Handover::take() {
   return taken;
 }
 
-void Handover::say_ready() const {
-  for (const std::string& name : taken_names)
+void Handover::say_ready(int whole_cards) const {
+  if (cards < 0 && whole_cards >= 0) store_as(kCards, {&whole_cards, 1});
+  for (const std::string& name : taken_names) {
+    if (name == kCards) continue;
     check(sd_notify(0, ("FDSTOREREMOVE=1\nFDNAME=" + name).c_str()), "Cannot empty the store");
+  }
   sd_notify(0, "READY=1");
 }
 
 void Handover::store() const {
   constexpr const char* kFailure = "Cannot write down the unfinished requests";
-  store_as(kCards, {&cards, 1});
   store_as(kListener, {&listener, 1});
   std::ostringstream text;
   text << kBacklogsVersion << '\n';

@@ -18,9 +18,10 @@ struct Handover {
   // What the last build has left, if anything. The store still has it all, so until say_ready() a
   // build that fails loses nothing.
   static Handover take();
-  // Also takes it out of the store, or a connection would stay open when it is closed.
-  void say_ready() const;
-  // Returns once the manager has it all.
+  // Leaves only `whole_cards` in the store, so that they outlast a crash or a hang. A connection
+  // that stayed there would stay open when it is closed.
+  void say_ready(int whole_cards) const;
+  // Adds the rest, and returns once the manager has it all.
   void store() const;
 
   int cards = -1;  // a memfd

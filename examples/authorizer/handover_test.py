@@ -108,6 +108,15 @@ class HandoverTest(unittest.TestCase):
         self.assertEqual(records.pop()[11], "000002")
         self.assertEqual([record[63][0] for record in records], [chr(65 + (1 + 7 * k) % 26) for k in range(9999)])
 
+    def test_the_cards_outlast_a_build_that_is_killed(self):
+        manager = Manager(self)
+        for sequence in 1, 2, 3:
+            with socket.create_connection(("127.0.0.1", manager.start("--cards", "100")), timeout=60) as connection:
+                connection.sendall(iso8583.pack(iso8583.purchase(1, 1, 5)))
+                self.assertEqual(int(iso8583.unpack(next(read_frames(connection)))[62]), sequence)
+            manager.process.kill()
+            manager.process.wait()
+
 
 if __name__ == "__main__":
     unittest.main()

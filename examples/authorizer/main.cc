@@ -100,12 +100,12 @@ int run(int argc, char** argv) {
       stopped.count_down();
     }).detach();
   }
-  last.say_ready();
+  last.say_ready(memory);
   std::printf("authorizer: listening on port %u with %zu cards\n", server.port(), cards);
   std::fflush(stdout);
   serve_or_exit(server, stop);
   stopped.wait();
-  Handover{memory, server.listener(), server.connections()}.store();
+  Handover{.listener = server.listener(), .connections = server.connections()}.store();
   std::_Exit(0);  // to unmap the cards first would only keep clients waiting
 }
 

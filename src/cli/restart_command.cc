@@ -3,7 +3,9 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/orders.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/releases.h"
 #include "daemon/loop/restart_order.h"
 #include "daemon/loop/signs_of_life.h"
 #include "io/launch/program.h"
@@ -16,19 +18,21 @@ constexpr Duration kDiskCatchesUpWithin = 10s;
 
 struct Options {
   bool confirmed = false;
-  bool as_configured = false;
+  daemon::RestartChoices choices;
   int timeout_s = 120;
 };
 
-replica::Record stored_record(const config::Config& config) {
+replica::Record present_record(const config::Config& config) {
   const std::optional<replica::Record> record = daemon::read_record(config).record;
   if (!record) throw Error("etcd has no record of the service, so nothing was restarted.");
-  if (record->disks.empty()) {
-    throw Error(
-        "No disk has the service's state, and a restart takes the server's files from there. See "
-        "storage.md.");
-  }
   return *record;
+}
+
+replica::Record stored_record(const config::Config& config) {
+  replica::Record record = present_record(config);
+  if (record.disks.empty())
+    throw Error("No disk has the service's state now. See `abreast status`.");
+  return record;
 }
 
 // A disk that is only catching up soon counts.
@@ -75,26 +79,69 @@ bool has_restarted(const config::Config& config, const replica::Record& before) 
       "The replicas have not obeyed, so the order has been withdrawn. See `abreast status`.");
 }
 
-void restart(const Target& target, const Options& options) {
-  const config::Config config = target.load();
-  if (config.in_fleet()) throw Error("A fleet has no storage, from which to take the files.");
-  stored_record(config);
-  if (options.as_configured) launch::open_program(config.guest.command.front());
-  if (!options.confirmed) {
-    fmt::print(stderr,
-               "This starts the server of {} anew. It keeps its files, and loses its memory and "
-               "every connection.\n",
-               config.service.name);
-    demand_service_name(config);
-  }
-  const replica::Record record = record_once_disks_count(config);
-  daemon::order_restart(config, record, options.as_configured);
+void announce(const config::Config& config) {
   fmt::print("Restarting {}.\n", config.service.name);
   std::fflush(stdout);
+}
+
+void restart_from_disk(const config::Config& config, const Options& options) {
+  const replica::Record record = record_once_disks_count(config);
+  daemon::order_restart(config, record, options.choices);
+  announce(config);
   for (const Time end = Clock::now() + options.timeout_s * 1s; !has_restarted(config, record);) {
     if (Clock::now() >= end) give_up(config, record);
     std::this_thread::sleep_for(kLookEvery);
   }
+}
+
+// Without storage it is a deploy that doesn't ask the old server, and so is rolled back if it
+// fails.
+void restart_from_memory(const config::Config& config, const Options& options) {
+  for (const Time end = Clock::now() + options.timeout_s * 1s;;
+       std::this_thread::sleep_for(kLookEvery)) {
+    const nlohmann::json status = ask(config, "status");
+    if (status.at("role") != "primary") {
+      throw Error(
+          fmt::format("Without storage only the primary can restart the server. Run this on {}.",
+                      present_record(config).primary.name));
+    }
+    if (status.at("protected")) break;
+    if (Clock::now() >= end)
+      throw Error(
+          "Without storage a restart needs a backup, so nothing was restarted. Start another "
+          "machine.");
+  }
+  replica::DeployOrder order{.allowed_ms = static_cast<uint32_t>(options.timeout_s * 1000),
+                             .may_lose = true,
+                             .drops_store = options.choices.drops_store,
+                             .is_restart = true};
+  if (options.choices.as_configured) order.release = daemon::release_in(config.guest);
+  announce(config);
+  const nlohmann::json report = run_trial(config, order, [](const std::string&) {});
+  if (report.at("stage") == "done") return;
+  throw Error(fmt::format("{} {}", report.at("reason").get<std::string>(),
+                          report.at("stage") == "interrupted"
+                              ? "`abreast status` says whether the service goes on."
+                              : "Nothing was restarted, and nothing is lost."));
+}
+
+void restart(const Target& target, const Options& options) {
+  const config::Config config = target.load();
+  if (config.in_fleet()) throw Error("A fleet's services cannot be restarted.");
+  const bool is_stored = !present_record(config).disks.empty();
+  if (!is_stored && config.service.mode == replica::Mode::kSolo)
+    throw Error("A service in solo mode cannot be restarted.");
+  if (options.choices.as_configured) launch::open_program(config.guest.command.front());
+  if (!options.confirmed) {
+    fmt::print(stderr,
+               "This starts the server of {} anew. It keeps its files{}, and loses {} memory and "
+               "every connection.\n",
+               config.service.name,
+               options.choices.drops_store ? "" : " and what it has put in systemd's store",
+               options.choices.drops_store ? "all its" : "its other");
+    demand_service_name(config);
+  }
+  is_stored ? restart_from_disk(config, options) : restart_from_memory(config, options);
   fmt::print("The server has started anew, on its files.\n");
 }
 
@@ -108,8 +155,12 @@ void add_restart_command(CLI::App& app) {
   command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name");
   // This undoes a deploy whose build can't run. It is off because the files may name an older build
   // by oversight. journal/bug-642-a-deployed-flaw-had-no-way-back.md
-  command->add_flag("--as-configured", options->as_configured,
+  command->add_flag("--as-configured", options->choices.as_configured,
                     "Takes guest.command, environment, cores, logs and volumes from the files");
+  // This gets past a stored state that the server can't read, or that makes it crash. It is off
+  // because it loses that state. journal/a-servers-own-bug-costs-no-more-than-on-linux.md
+  command->add_flag("--drop-store", options->choices.drops_store,
+                    "Gives the new server none of the descriptors that the old one has stored");
   command->add_option("--timeout", options->timeout_s, "Seconds to wait for the server to start")
       ->capture_default_str()
       ->check(CLI::Range(1, 86400));

@@ -242,6 +242,13 @@ struct DataFolders {
   std::array<std::array<char, PATH_MAX>, 16> paths;
 };
 
+// What a parked guest is to do in the place of its next check of files: see filesystem/hand_over.h.
+enum class HandOver : uint32_t {
+  kNone,
+  kInPlace,  // if the server has ended, the next guest's image has the Bequest's pages
+  kCopies,
+};
+
 // See tcp/neglect.h.
 enum class Neglect : uint32_t { kNone, kNotAccepting, kNotListening };
 
@@ -316,7 +323,7 @@ struct Control {
   std::atomic<uint32_t> checks_all_files;  // from the host: the next check is to be like the first
   std::atomic<uint32_t>
       is_from_store;  // from the host: the image was read from this machine's disk
-  std::atomic<uint32_t> hands_over_files;  // from the host: in the place of the next check
+  std::atomic<HandOver> hands_over_files;  // from the host
   std::atomic<CutGuard> cut_guard;         // from the host
   // From the host: see core/allowance.h. 0 is no limit.
   alignas(128) std::atomic<uint64_t> image_allowance_bytes;
@@ -345,6 +352,8 @@ struct Control {
   // from.
   std::array<char, kMaxLogNameBytes> dropped_volumes;
   int32_t added_volumes_fd;
+  // From the host. If a server that has served exits or crashes, only its threads stop.
+  std::atomic<uint32_t> outlasts_server;
 };
 
 }  // namespace abreast::guest

@@ -92,10 +92,12 @@ void flush() {
 }
 
 void check_files() {
-  if (control().hands_over_files.exchange(0) != 0) {
+  if (const HandOver asked = control().hands_over_files.exchange(HandOver::kNone);
+      asked != HandOver::kNone) {
+    machine().hands_over_copies = asked == HandOver::kCopies;
     hand_over_files(succession::bequeath);
     // After a deploy that fails, this process carries on from a checkpoint.
-    if (!server_has_ended()) kernel(SYS_exit_group, 0);
+    if (!leaves_pages_in_place()) kernel(SYS_exit_group, 0);
     return;
   }
   succession::publish();

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/process_end.h"
 
 namespace abreast::launch {
 namespace {
@@ -120,6 +121,10 @@ void Driver::read_until(wire::RecordKind last, Output& output) {
       ABREAST_CHECK(consumed.batch == batch_);
       next_timer_ns_ = consumed.next_timer_ns;
       phase_ = consumed.phase;
+      is_listening_ = consumed.not_listening == 0;
+      if (consumed.ending != wire::Consumed::Ending::kNone)
+        endings_.push_back(
+            describe_end(consumed.ending == wire::Consumed::Ending::kExit, consumed.ending_number));
       repeats_ = consumed.repeats;
       for (draws_.clear(); const auto draw = reader.take<uint64_t>();) draws_.push_back(*draw);
       runaway_threads_ = consumed.runaway_threads;
@@ -178,13 +183,15 @@ void Driver::overwrite_with(const Driver& twin) {
 }
 
 std::unique_ptr<Driver> Driver::hand_over(GuestProcess::Options options,
-                                          const std::function<void(MutableBytes)>& alter) {
+                                          const std::function<void(MutableBytes)>& alter,
+                                          guest::HandOver how) {
   ABREAST_CHECK(parked_);
-  const guest::Bequest bequest = process_.bequest();
-  const Descriptor stream = process_.hand_over_files();
+  const guest::Bequest bequest =
+      how == guest::HandOver::kInPlace ? process_.bequest() : guest::Bequest{};
+  const Descriptor stream = process_.hand_over_files(how);
   Buffer state;
   for (bool is_sending = true; is_sending; std::this_thread::sleep_for(100us)) {
-    is_sending = process_.is_checking_files();
+    is_sending = process_.is_checking_files() && !process_.exit_reason();
     for (ssize_t count = 0;
          (count = recv(stream.get(), scratch_.data(), scratch_.size(), MSG_DONTWAIT)) > 0;)
       append(state, Bytes(scratch_).first(count));

@@ -71,7 +71,8 @@ class Driver {
   // It must be parked, and is killed. Gives the next build's guest, in its first park.
   // `alter` is given the stream of guest/volume_stream.h on its way.
   std::unique_ptr<Driver> hand_over(GuestProcess::Options options,
-                                    const std::function<void(MutableBytes)>& alter = {});
+                                    const std::function<void(MutableBytes)>& alter = {},
+                                    guest::HandOver how = guest::HandOver::kInPlace);
   // Calls `visit` with each stretch of the image that exists.
   void for_each_extent(const std::function<void(uint64_t offset, Bytes bytes)>& visit) const;
 
@@ -80,10 +81,12 @@ class Driver {
   int64_t next_timer_ns() const { return next_timer_ns_; }
   uint64_t last_batch() const { return batch_; }
   bool wants_a_batch() const { return next_timer_ns_ <= now_ns_; }
+  bool is_listening() const { return is_listening_; }
   int runaway_threads() const { return runaway_threads_; }
   bool has_inner_waits() const { return has_inner_waits_; }
   bool has_paused_call() const { return has_paused_call_; }
   wire::ServerPhase phase() const { return phase_; }
+  const std::vector<std::string>& endings() const { return endings_; }  // that it has outlasted
   wire::Repeats repeats() const { return repeats_; }
   const std::vector<uint64_t>& draws() const { return draws_; }
   std::string log() const;
@@ -102,7 +105,9 @@ class Driver {
   wire::Repeats repeats_{};
   std::vector<uint64_t> draws_;
   wire::ServerPhase phase_{};
+  std::vector<std::string> endings_;
   wire::FileAnswer file_answer_;
+  bool is_listening_ = false;
   bool parked_ = true;
   uint8_t flags_ = 0;
   uint64_t batch_ = 0;

@@ -1,5 +1,6 @@
-// Seeded runs of calls on files and their mappings, with deploys in between. After each step every
-// file and every mapping must read as a model of Linux says. `--gtest_random_seed=N` runs others.
+// Seeded runs of calls on files and their mappings, with deploys and restarts in between. After
+// each step every file and every mapping must read as a model of Linux says.
+// `--gtest_random_seed=N` runs others.
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -59,12 +60,20 @@ class Mappings : public Files {
     client_.emplace(*guest_, ++clients_).connect();
   }
 
-  void deploy() {
+  void end_server() {
     guest_->give({.kind = wire::Order::kEndServer});
     while (guest_->phase() != wire::ServerPhase::kEnded) guest_->run();
+  }
+
+  void start_next(guest::HandOver how) {
     guest_->run(wire::Batch::kCut);
-    guest_ = guest_->hand_over(options());
+    guest_ = guest_->hand_over(options(), {}, how);
     connect();
+  }
+
+  void deploy() {
+    end_server();
+    start_next(guest::HandOver::kInPlace);
   }
 
   std::vector<long> ask_all(const std::string& lines) {
@@ -177,8 +186,10 @@ class MappingsAndModel : public Mappings, public testing::WithParamInterface<Sha
 
   void replace_server() {
     if (GetParam().cores == 0) cores_ = 1 + below(2);
-    steps_ += fmt::format("deploy on {} cores\n", cores_);
-    deploy();
+    const long way = below(8);
+    steps_ += fmt::format("replace the server in way {}, on {} cores\n", way, cores_);
+    if (way > 0) end_server();
+    start_next(way > 1 ? guest::HandOver::kInPlace : guest::HandOver::kCopies);
     earlier_.insert(earlier_.end(), views_.begin(), views_.end());
     if (earlier_.size() > kMaxViews) earlier_.erase(earlier_.begin(), earlier_.end() - kMaxViews);
     views_.clear();

@@ -11,6 +11,7 @@
 #include <array>
 #include <csignal>
 #include <set>
+#include <thread>
 
 #include "serving.h"
 
@@ -35,7 +36,27 @@ void add_peer(int fd) {
   watch(fd);
 }
 
+void spin() {
+  for (;;) __builtin_ia32_pause();
+}
+
+int recurse(int depth) {
+  volatile char frame[256] = {};
+  return depth < 0 ? 0 : recurse(depth + 1) + frame[depth % 256];
+}
+
+void come_to_grief(const std::string& command) {
+  if (command == "exit") _exit(3);
+  if (command == "abort") abort();
+  if (command == "fault") *reinterpret_cast<volatile int*>(count - (1L << 41)) = 0;
+  if (command == "overflow") _exit(recurse(0));
+  if (command == "spin") spin();
+  if (command == "sleep") pause();
+  if (command == "spinner") std::thread(spin).detach();
+}
+
 std::string answer(const std::string& command) {
+  come_to_grief(command);
   if (command == "count") return std::to_string(++*count) + "\n";
   if (command == "address") return std::to_string(reinterpret_cast<uintptr_t>(count)) + "\n";
   if (uint64_t value = 0; command == "random" && getrandom(&value, sizeof value, 0) > 0)
@@ -88,6 +109,7 @@ void take_stored() {
 int main() {
   epoll = epoll_create1(0);
   take_stored();
+  if (const char* seconds = getenv("SLEEP")) sleep(atoi(seconds));
   if (listener < 0) {
     listener = abreast::listen_on_port_7000();
     fcntl(listener, F_SETFL, O_NONBLOCK);

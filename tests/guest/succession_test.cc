@@ -79,6 +79,21 @@ class Succession : public testing::Test {
     start_next(std::move(options));
   }
 
+  // As with storage.
+  void restart_with_copies(GuestProcess::Options options = storing_options()) {
+    guest_->run(wire::Batch::kCut);
+    guest_ = guest_->hand_over(std::move(options), {}, guest::HandOver::kCopies);
+    guest_->run();
+  }
+
+  // As without.
+  void restart_in_place(GuestProcess::Options options) {
+    guest_->run(wire::Batch::kCut);
+    guest_->give({.kind = wire::Order::kEndServer, .signal = SIGKILL});
+    run_until(ServerPhase::kEnded);
+    start_next(std::move(options));
+  }
+
   // For many clients, whose number is a multiple of 500.
   void let_each(auto act, size_t first = 0) {
     for (size_t index = first; index < clients_.size();) {
@@ -295,6 +310,76 @@ TEST_F(Succession, AStoreThatIsDroppedLeavesItsPortToTheNextBuild) {
   EXPECT_FALSE(guest_->process().took_store());
   EXPECT_TRUE(old.finished);
   EXPECT_EQ(connected().ask("count"), "1\n");
+}
+
+TEST_F(Succession, ARestartPassesOnTheStoreButForItsConnections) {  // bug 1202
+  start();
+  const std::string address = connected().ask("address");
+  EXPECT_EQ(connected().ask("count"), "1\n");
+  restart_with_copies();
+  EXPECT_EQ(connected().ask("count"), "2\n");
+  end_server();  // which stores its connections
+  restart_with_copies();
+  EXPECT_EQ(guest_->process().gauges()[Limit::kConnections].used, 0);
+  EXPECT_EQ(connected().ask("count"), "3\n");
+  EXPECT_EQ(connected().ask("address"), address);
+  EXPECT_LE(guest_->process().gauges()[Limit::kFiles].used, 4096);  // what was never mapped
+
+  auto options = storing_options();
+  options.drops_store = true;
+  restart_with_copies(options);
+  EXPECT_EQ(connected().ask("count"), "1\n");
+}
+
+TEST_F(Succession, AfterARestartAStoredListenerCountsOnceTheServerTurnsToIt) {
+  start();
+  auto options = storing_options();
+  options.environment = {"SLEEP=5"};
+  restart_with_copies(options);
+  guest_->wait(4s);
+  EXPECT_FALSE(guest_->is_listening());
+  guest_->wait(2s);
+  EXPECT_TRUE(guest_->is_listening());
+}
+
+TEST_F(Succession, AGuestOutlastsItsServerAndARestartTakesTheStoreFromItOrFromAHang) {
+  const std::pair<std::string, std::string> kEnds[] = {
+      {"exit", "exited with status 3"},
+      {"abort", "was killed by signal 6 (Aborted)"},
+      {"fault", "was killed by signal 11 (Segmentation fault)"},
+      {"overflow", "was killed by signal 11 (Segmentation fault)"},
+      {"spin", ""},
+      {"sleep", ""}};
+  for (size_t cores : {1, 2}) {
+    start(storing_options(cores));
+    int count = 0;
+    for (const auto& [command, how] : kEnds) {
+      SCOPED_TRACE(command + " on " + std::to_string(cores));
+      guest_->process().outlast_server(true);
+      Client& culprit = connected();
+      EXPECT_EQ(culprit.ask("count"), std::to_string(++count) + "\n");
+      culprit.ask("spinner");
+      culprit.ask(command);
+      for (int round = 0; round < 100 && !how.empty() && guest_->endings().empty(); ++round)
+        culprit.wait(1ms);
+      Client& queued = connected();
+      queued.ask(command);
+      EXPECT_EQ(guest_->endings(), how.empty() ? std::vector<std::string>{} : std::vector{how});
+      EXPECT_EQ(guest_->runaway_threads() == 0, !how.empty());
+      restart_in_place(storing_options(cores));
+      EXPECT_TRUE(culprit.reset);
+      EXPECT_TRUE(queued.reset);
+    }
+    EXPECT_EQ(connected().ask("count"), std::to_string(++count) + "\n");
+  }
+}
+
+TEST_F(Succession, ButNotAServerThatHasServedNobody) {
+  auto options = storing_options();
+  options.command = {"/bin/false"};
+  Driver guest(options);
+  guest.process().outlast_server(true);
+  EXPECT_EQ(guest.run_to_exit(), "exited with status 1");
 }
 
 TEST_F(Succession, RaisedLimitsAndGivenSignalsAreRemembered) {

@@ -127,6 +127,8 @@ std::string answer(const std::string& command) {
   if (command.starts_with("open ")) return can_open(command.substr(5)) ? "open" : "missing";
   if (command.starts_with("make "))
     return close(creat(command.substr(5).c_str(), 0600)) == 0 ? "made" : "refused";
+  if (command.starts_with("has "))
+    return access(command.substr(4).c_str(), F_OK) == 0 ? "yes" : "no";
   if (command == "count") {
     std::lock_guard lock(mutex);
     uint64_t seen = total;

@@ -9,7 +9,7 @@ import time
 
 from lab import redis_server
 from lab.layout import CLIENT_ADDRESSES, FRONT, SERVICE_ADDRESS
-from support import obliging, on_cores
+from support import obliging, on_cores, own_bugs
 from support.faults import FaultTest
 from support.obliging import ask
 from test_redis import Connection
@@ -237,17 +237,17 @@ class Crashes(FaultTest):
         self.assert_is_reset(lab, b"next(numbers), close_circle()")
         self.assertEqual(count(), 1)
 
-    def test_and_a_wait_that_nothing_will_end_though_another_thread_has_a_timer(self):
-        lab, _ = self.start_counter()
+    def test_a_wait_that_nothing_will_end_beside_a_timer_takes_a_restart_which_keeps_files_and_store(self):
+        lab, _ = self.start_counter(own_bugs.keeping_books())
         culprit, bystander = self.connect(lab), self.connect(lab)
+        self.assertEqual(ask(bystander, "pay()"), (1, 1))
         ask(culprit, "threading.Timer(3600, int).start()")
         culprit.sendall(DEADLOCK)
         time.sleep(0.5)
         bystander.sendall(b"next(numbers)")
         answers = [bystander.recv(4096) for _ in select.select([bystander], [], [], 5)[0]]
         self.assertIn(answers, ([], [b"1"]))
-        with self.known_bug(82):
-            self.assertEqual(answers, [b"1"])
+        own_bugs.assert_restart_keeps(self, lab, 1)
 
     def test_a_wait_that_the_outside_can_end_is_no_deadlock(self):
         lab, count = self.start_counter()
@@ -272,14 +272,23 @@ class Crashes(FaultTest):
             lab.fault("kill-guest primary")
             self.assertEqual(lab.wait_new_epoch(before, 15)["crash_recoveries_total"], 1)
 
-    def test_what_a_server_confirmed_outlasts_a_request_that_crashes_it_later(self):
-        lab, count = self.start_counter()
+    def test_files_and_store_outlast_a_request_that_crashes_the_server_later(self):
+        lab, count = self.start_counter(own_bugs.keeping_books())
         self.assertEqual(count(), 1)
         client = self.connect(lab, timeout_s=6)
+        self.assertEqual(ask(client, "pay()"), (1, 1))
         ask(client, "threading.Timer(1, os.abort).start()")
         time.sleep(2)
         client.sendall(b"next(numbers)")
         answers = [client.recv(4096) for _ in select.select([client], [], [], 5)[0]]
         self.assertIn(answers, ([], [b"2"]))
-        with self.known_bug(82):
-            self.assertEqual(answers, [b"2"])
+        own_bugs.assert_restart_keeps(self, lab, 1)
+
+    def test_and_a_state_that_every_request_crashes(self):
+        lab = self.start_lab(guest=own_bugs.keeping_books())
+        client = self.connect(lab, timeout_s=30)
+        self.assertEqual(ask(client, "pay()"), (1, 1))
+        self.assertIsNone(ask(client, "globals().update(answer=lambda _: os.abort())"))
+        self.assert_is_reset(lab, b"pay()")
+        lab.wait_protected(30)
+        own_bugs.assert_restart_keeps(self, lab, 1)

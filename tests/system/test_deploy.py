@@ -3,7 +3,6 @@
 import json
 import os
 import re
-import select
 import shutil
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +11,7 @@ from pathlib import Path
 from lab import redis_server
 from lab.layout import built
 from lab.single_faults import wait_steady
-from support import CARDS, obliging
+from support import CARDS, obliging, own_bugs
 from support.faults import FaultTest
 from support.obliging import ask
 from test_redis import Connection
@@ -545,15 +544,14 @@ class LargeDeploys(DeployTest):
     storage = "none"
     cores = 4
 
-    def test_an_idle_service_outlives_a_build_that_dies_of_its_first_request(self):
-        lab = self.start_lab(guest=storing())
-        client = self.connect(lab, 30)
-        self.assertEqual(ask(client, "os.write(ledger, b'900')"), 3)
+    def test_files_and_store_outlast_a_build_that_dies_of_an_idle_services_first_request(self):
+        lab = self.start_lab(guest=own_bugs.keeping_books())
+        self.assertEqual(ask(self.connect(lab, 30), "pay()"), (1, 1))
         lab.wait_protected()
-        lab.deploy(storing("eval = lambda _: os._exit(3)"), *PATIENT)
-        client.sendall(b"os.pread(ledger, 9, 0)")
-        with self.known_bug(641):
-            self.assertTrue(select.select([client], [], [], 2)[0])
+        self.deploy(lab, own_bugs.keeping_books("eval = lambda *_: os._exit(3)"), "--yes")
+        self.connect(lab, 30).sendall(b"pay()")
+        own_bugs.wait_until_ended(lab)
+        own_bugs.assert_restart_keeps(self, lab, 1, "--as-configured")
 
     def test_by_default_a_build_that_hangs_gets_less_time_if_the_backlog_will_be_slow(self):  # bug 335
         # A tenth of the main load, at a tenth of its pace.

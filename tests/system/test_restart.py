@@ -13,7 +13,8 @@ from pathlib import Path
 
 from lab import redis_server
 from lab.single_faults import wait_steady
-from support import obliging, on_cores
+from load import iso8583
+from support import obliging, on_cores, own_bugs
 from support.obliging import ask
 from support.servers import ServerTest
 from test_upkeep import change_settings
@@ -163,13 +164,77 @@ class Restart(RestartTest):
         self.assert_reset(client)
         self.assert_debits(self.open_ledger(lab), 20)
 
-    def test_without_storage_it_is_refused_and_harms_nothing(self):
-        lab = self.start(obliging.COMMAND, storage="none")
-        client = self.open_ledger(lab)
-        result = lab.abreast("a", "restart", "--yes")
-        self.assertEqual(result.returncode, 1)
-        self.assertIn("No disk has the service's state", result.stderr)
-        self.debit(client, range(3))
+
+class WithoutStorage(RestartTest):
+    storage = "none"
+    cores = 2
+
+    def start_paid(self, first_statement="pass", **options):
+        lab = self.start(own_bugs.keeping_books(first_statement), **options)
+        client = self.connect(lab, timeout_s=20)
+        self.assertEqual(ask(client, "pay()"), (1, 1))
+        return lab, client
+
+    def test_a_server_that_has_crashed_leaves_files_and_store_which_outlast_a_machine_too(self):
+        lab, client = self.start_paid()
+        client.sendall(b"os.abort()")
+        before = own_bugs.wait_until_ended(lab)
+        self.assertFalse(before["serving"])
+        lab.fault(f"kill {before['primary']}")
+        primary = before["backup"]
+        lab.wait_for("a takeover", lambda now: now["primary"] == primary)
+        self.assertIn("needs a backup", lab.abreast(primary, "restart", "--yes", "--timeout", "1").stderr)
+        lab.fault("restart")
+        backup = own_bugs.wait_until_ended(lab)["backup"]
+        self.assertIn(f"Run this on {primary}", lab.abreast(backup, "restart", "--yes").stderr)
+        own_bugs.assert_restart_keeps(self, lab, 1)
+        self.assertRaises(ConnectionResetError, client.recv, 1)
+        lab.kill("primary")
+        self.assertEqual(ask(self.connect(lab, 20), "pay()"), (3, 3))
+
+    def test_so_does_one_in_periodic_mode_beside_a_spare(self):
+        lab, client = self.start_paid(mode="periodic", spares=1)
+        lab.wait_warm(30)
+        client.sendall(b"os._exit(0)")
+        own_bugs.wait_until_ended(lab)
+        own_bugs.assert_restart_keeps(self, lab, 1)
+
+    def test_and_one_that_computes_for_ever_and_the_store_can_be_dropped(self):
+        lab, client = self.start_paid()
+        client.sendall(b"any(iter(int, 1))")
+        time.sleep(2)
+        lab.wait_protected(20)
+        own_bugs.assert_restart_keeps(self, lab, 1)
+        own_bugs.restart(lab, "--drop-store")
+        self.assertEqual(ask(self.connect(lab, 20), "pay()"), (1, 3))
+
+    def test_a_new_server_that_cannot_start_costs_nothing(self):
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        lab, client = self.start_paid(f"os.listdir('{folder}') and (pay(), os._exit(1))")
+        client.sendall(b"os.abort()")
+        primary = own_bugs.wait_until_ended(lab)["primary"]
+        os.mkdir(f"{folder}/mistake")
+        self.assertIn("nothing is lost", lab.abreast(primary, "restart", "--yes").stderr)
+        os.rmdir(f"{folder}/mistake")
+        own_bugs.wait_until_ended(lab)
+        own_bugs.assert_restart_keeps(self, lab, 1)
+
+    def test_a_crash_of_either_twin_alone_costs_no_connection(self):
+        lab, client = self.start_paid("import ctypes, time; fuse = ctypes.c_char()")
+        address = ask(client, "ctypes.addressof(fuse)")
+        watch = "[time.sleep(0.05) for _ in iter(lambda: fuse.value, b'!')], os.abort()"
+        ask(client, f"threading.Thread(target=lambda: ({watch})).start()")
+        for payments, role in enumerate(["backup", "primary"], 2):
+            before = lab.wait_protected(20)
+            with open(f"/proc/{before['machines'][before[role]]['guest_pid']}/mem", "r+b", buffering=0) as memory:
+                os.pwrite(memory.fileno(), b"!", address)
+            if role == "backup":
+                lab.wait_for("a checkpoint", lambda now: now["checkpoints_total"] > before["checkpoints_total"])
+                self.assertIn("Its files are kept", lab.log(before["backup"]))
+            else:
+                self.assertEqual(lab.wait_new_epoch(before)["primary"], before["backup"])
+            self.assertEqual(ask(client, "pay()"), (payments, payments))
 
 
 class WithTheDefaultStorage(RestartTest):
@@ -178,6 +243,20 @@ class WithTheDefaultStorage(RestartTest):
 
     def test_clients_that_only_wait_are_reset(self):
         self.assert_waiting_clients_are_reset(self.start(obliging.COMMAND))
+
+    def test_the_authorizer_keeps_its_cards_unless_the_store_is_dropped(self):  # bug 1202
+        def next_number():
+            connection = self.connect(lab, 20)
+            connection.sendall(iso8583.pack(iso8583.purchase(1, 1, 5)))
+            return int(iso8583.unpack(connection.recv(4096)[2:])[62])
+
+        lab = self.start_lab()
+        self.assertEqual(next_number(), 1)
+        self.restart(lab)
+        self.assertEqual(next_number(), 2)
+        lab.wait_protected(20)
+        own_bugs.restart(lab, "--drop-store")
+        self.assertEqual(next_number(), 1)
 
     def test_a_power_cut_after_the_servers_first_folder_was_removed_costs_no_machine(self):
         folder = self.enterContext(tempfile.TemporaryDirectory())

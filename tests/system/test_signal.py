@@ -10,7 +10,7 @@ from lab.gateways import Site
 from lab.layout import Layout
 from lab.machines import make_certificate
 from lab.single_faults import wait_steady
-from support import obliging, on_cores
+from support import obliging, on_cores, own_bugs
 from support.obliging import ask
 from support.servers import Repeating, ServerTest
 
@@ -294,10 +294,12 @@ class Signal(ServerTest):
         with self.known_bug(1091):
             self.assertEqual(result.returncode, 0)
 
-    def test_one_that_an_idle_server_heeds_only_at_its_next_request_is_refused(self):
-        lab = self.start_server(obliging.COMMAND, storage="none")
+    def test_one_that_ends_an_idle_server_only_at_its_next_request_costs_neither_files_nor_store(self):
+        lab = self.start_server(own_bugs.keeping_books(), storage="none")
         client = self.connect(lab, 5)
+        self.assertEqual(ask(client, "pay()"), (1, 1))
         self.assertIsNone(ask(client, f"exec({ENDS_AT_NEXT_REQUEST!r}, globals())"))
-        result = reload(lab)
-        with self.known_bug(643):
-            self.assertNotEqual(result.returncode, 0)
+        self.assertEqual(reload(lab).returncode, 0)
+        client.sendall(b"pay()")
+        own_bugs.wait_until_ended(lab)
+        own_bugs.assert_restart_keeps(self, lab, 1)

@@ -6,6 +6,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from support import own_bugs
 from support.servers import Repeating, ServerTest
 
 PORT = 7000
@@ -24,6 +25,19 @@ class Threads(ServerTest):
             return answers.readline().strip()
 
         return ask
+
+    def make_file(self, lab):
+        """In the guest alone. Gives its path."""
+        path = Path(self.enterContext(tempfile.TemporaryDirectory()), "kept")
+        path.parent.chmod(0o777)
+        self.assertEqual(self.asker(lab)(f"make {path}"), "made")
+        return path
+
+    def assert_restart_ends_hang(self, lab, path):
+        """A hang that has been copied over the sound twin costs no more than one server's would."""
+        own_bugs.restart(lab)
+        ask = self.asker(lab)
+        self.assertEqual([ask(f"has {path}"), ask("sow"), ask("reap")], ["yes", "sow", "reap"])
 
     def counting(self, lab):
         ask = self.asker(lab)
@@ -101,15 +115,14 @@ class Threads(ServerTest):
             self.assertEqual(ask("deadlock"), "deadlock")
             self.assertEqual(lab.wait_new_epoch(before)["primary"], before["backup"])
 
-    def test_in_periodic_mode_a_primary_that_has_missed_a_wake_up_steps_down(self):
+    def test_in_periodic_mode_a_missed_wake_up_takes_a_restart_which_keeps_the_files(self):
         lab = self.start_threaded(mode="periodic")
-        before = lab.status()
+        path, before = self.make_file(lab), lab.status()
         self.light_fuse(before, int(self.asker(lab)("fuse")))
         self.connect(lab, port=PORT).sendall(b"oversleep\n")
-        with self.known_bug(6):
-            self.assertEqual(lab.wait_new_epoch(before, 2)["primary"], before["backup"])
+        self.assert_restart_ends_hang(lab, path)
 
-    def test_but_not_one_that_only_waits_for_another_client(self):
+    def test_there_a_primary_that_only_waits_for_another_client_stays(self):
         """Until the other comes, its guest does just what the last test's does."""
         lab = self.start_threaded(mode="periodic")
         before, waiter = lab.status(), self.connect(lab, port=PORT)
@@ -137,40 +150,37 @@ class Threads(ServerTest):
         reaper.sendall(b"reap\n")
         self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
 
-    def test_nor_by_a_switchover(self):
+    def test_one_that_a_switchover_has_copied_takes_a_restart_which_keeps_the_files(self):
         lab = self.start_server(["tests/threaded_server"], storage=None)
+        path = self.make_file(lab)
         ask, reaper = self.asker(lab), self.connect(lab, port=PORT)
         before = lab.status()
         self.light_fuse(before, int(ask("fuse")))
         ask("sow")
         lab.output_of(before["primary"], "switchover", "--yes")
         reaper.sendall(b"reap\n")
-        with self.known_bug(6):
-            self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
+        self.assert_restart_ends_hang(lab, path)
 
-    def test_nor_by_a_checkpoint_that_differing_answers_force(self):
+    def test_so_does_one_that_differing_answers_have_had_copied(self):
         lab = self.start_threaded()
+        path = self.make_file(lab)
         ask, reaper = self.asker(lab), self.connect(lab, port=PORT)
         self.light_fuse(lab.status(), int(ask("fuse")))
         ask("sow")
         ask("lit")
         reaper.sendall(b"reap\n")
-        with self.known_bug(6):
-            self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
+        self.assert_restart_ends_hang(lab, path)
 
-    def test_nor_by_the_checkpoint_for_a_path_that_a_program_has_made_too(self):
-        path = Path(self.enterContext(tempfile.TemporaryDirectory()), "pid")
-        path.parent.chmod(0o777)
+    def test_and_one_that_was_copied_for_a_path_that_a_program_has_made_too(self):
         lab = self.start_server(["tests/threaded_server"], storage=None)
         ask, reaper = self.asker(lab), self.connect(lab, port=PORT)
-        self.assertEqual(ask(f"make {path}"), "made")
+        path, contested = self.make_file(lab), self.make_file(lab)
         self.light_fuse(lab.status(), int(ask("fuse")))
         ask("sow")
-        path.touch()
+        contested.touch()
         time.sleep(1.5)  # the guest looks once a second
         reaper.sendall(b"reap\n")
-        with self.known_bug(6):
-            self.assertTrue(select.select([reaper], [], [], 2)[0], "The client had no answer.")
+        self.assert_restart_ends_hang(lab, path)
 
     def test_the_checkpoints_that_storage_takes_do_not_copy_such_a_thread(self):
         lab = self.start_server(["tests/threaded_server"], storage="checkpoint")

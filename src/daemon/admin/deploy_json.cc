@@ -7,7 +7,8 @@
 namespace abreast::replica {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DeployOrder, release, allowed_ms, may_lose,
-                                                drops_store, rehearsed_signal, heeds_backlog)
+                                                drops_store, rehearsed_signal, heeds_backlog,
+                                                is_restart)
 
 }  // namespace abreast::replica
 

@@ -137,6 +137,7 @@ void Loop::look_at_memory(Time now) {
 
 void Loop::note_turn(Time now) {
   const replica::Record* record = node_.record();
+  environment_.note_record(record);
   lineage_.store(record != nullptr ? record->lineage : 0, std::memory_order_relaxed);
   epoch_.store(record != nullptr ? record->epoch : 0, std::memory_order_relaxed);
   turned_at_.store(now, std::memory_order_release);
@@ -242,7 +243,9 @@ Answer Loop::answer(const std::string& command) {
     return later(admin::switchover_json, node_.switchover());
   }
   if (auto signal = admin::SignalOrder::from_command(command)) return give_signal(*signal);
-  const std::optional<replica::DeployOrder> deploy = admin::deploy_order_in(command);
+  std::optional<replica::DeployOrder> deploy = admin::deploy_order_in(command);
+  if (deploy && deploy->is_restart && deploy->release.command.empty())
+    deploy->release = environment_.guest_release();
   if (auto refusal = deploy ? node_.request_deploy(*deploy) : std::nullopt) throw Error(*refusal);
   if (deploy || command == "last-deploy") return later(admin::deploy_json, node_.deploy());
   if (command == "history") return later(admin::history_json, node_.history());

@@ -88,11 +88,13 @@ bool RealEnvironment::start_guest_on_files() {
   launch::GuestProcess::Options options = guest_options(config_, port_.mtu());
   options.last_files_fd = files.get();
   options.last_volumes = guest().volume_paths();
-  if (restart_watch_.is_as_configured()) guests_.set_release(release_as_configured(config_));
+  const RestartChoices choices = restart_watch_.choices();
+  options.drops_store = choices.drops_store;
+  if (choices.as_configured) guests_.set_release(release_as_configured(config_));
   // A machine that was sent a release's files has only its copies.
   const replica::Release& release = guests_.release();
   std::error_code ignored;
-  if (release.id == 0 || restart_watch_.is_as_configured() ||
+  if (release.id == 0 || choices.as_configured ||
       std::filesystem::exists(release.command.front(), ignored))
     origin().choose("");
   try {

@@ -27,6 +27,12 @@ class RealEnvironment final : public SeatEnvironment {
   RestartWatch& restart_watch() { return restart_watch_; }
   // A fleet's warm copy would share the file with a replica, until it has become that itself.
   void begin_keeping_records() { keeps_records_ = true; }
+  // A server that ends comes back from a disk, if any counts. Otherwise its guest has the only
+  // files, and is kept wherever a restart could take them from it.
+  void note_record(const replica::Record* record) {
+    keeps_ended_server_ = record != nullptr && record->disks.empty() && !config_.storage.is_on() &&
+                          !config_.in_fleet() && config_.service.mode != replica::Mode::kSolo;
+  }
   launch::GuestProcess& guest() { return guests_.present(); }
   Guests& guests() { return guests_; }
   GuestOrigin& origin() { return guests_.origin(); }
@@ -62,7 +68,10 @@ class RealEnvironment final : public SeatEnvironment {
   }
   bool guest_has_room(size_t records, size_t bytes) override;
   void write_to_guest(std::initializer_list<Bytes> record) override;
-  void publish_to_guest() override { guest().publish(); }
+  void publish_to_guest() override {
+    guest().outlast_server(keeps_ended_server_ && !guests_.is_frozen());
+    guest().publish();
+  }
 
   void speak_until(Time deadline) override { port_.allow_until(deadline); }
   void pace_frames(double per_second) override { port_.set_pace(per_second); }
@@ -184,6 +193,7 @@ class RealEnvironment final : public SeatEnvironment {
   const config::Config& config_;
   io::PacketPort port_;
   io::InterfaceWatch interface_watch_{[this] { keep_interface(); }};
+  bool keeps_ended_server_ = false;
   RestartWatch restart_watch_{config_, etcd()};
   KeptRecord kept_record_{kept_record_file(config_)};
   bool keeps_records_ = config_.fleet.copy_socket.empty();

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kReadEvery = 400ms;
 constexpr Duration kQuietFor = 2 * kReadEvery;
 constexpr const char* kAsConfigured = "as-configured";
+constexpr const char* kDropsStore = "drop-store";
 constexpr uint64_t kReadId = UINT64_MAX - 2;  // below those of stop_order.cc
 
 // Beside the record, as the order to stop is.
@@ -58,10 +59,12 @@ bool RestartWatch::on_reply(uint64_t id, const io::EtcdReply& reply, replica::No
   std::istringstream words(reply.value.value_or(""));
   order_ = take_order(words);
   const replica::Record* record = node.record();
-  is_as_configured_ = false;
-  if (std::string word; order_ && words >> word && word == kAsConfigured) {
+  choices_ = {};
+  for (std::string word; order_ && words >> word;) {
     const auto latest = node.status().record;
-    is_as_configured_ = !latest || order_->applies_to(*latest);
+    if (latest && !order_->applies_to(*latest)) break;
+    choices_.as_configured |= word == kAsConfigured;
+    choices_.drops_store |= word == kDropsStore;
   }
   if (quiet_until_) return true;
   if (!order_ || record == nullptr || !order_->applies_to(*record)) {
@@ -79,11 +82,12 @@ std::optional<replica::Member> replica_without_disk(const replica::Record& recor
 }
 
 void order_restart(const config::Config& config, const replica::Record& record,
-                   bool as_configured) {
+                   RestartChoices choices) {
   insist(config, {.key = order_key(config),
                   .kind = io::EtcdRequest::Kind::kOverwrite,
-                  .new_value = fmt::format("{} {} {}", record.lineage, record.restarts,
-                                           as_configured ? kAsConfigured : "")});
+                  .new_value = fmt::format("{} {} {} {}", record.lineage, record.restarts,
+                                           choices.as_configured ? kAsConfigured : "",
+                                           choices.drops_store ? kDropsStore : "")});
 }
 
 bool restart_is_ordered(const config::Config& config, const replica::Record& record) {

@@ -12,6 +12,11 @@
 
 namespace abreast::daemon {
 
+struct RestartChoices {
+  bool as_configured = false;  // the command is the one in the machine's file
+  bool drops_store = false;    // the new server gets none of systemd's store of descriptors
+};
+
 // A running machine's side.
 class RestartWatch {
  public:
@@ -22,8 +27,8 @@ class RestartWatch {
   Time advance(Time now);
   // Says whether it has kept that write back.
   bool holds_back(uint64_t id, const io::EtcdRequest& request);
-  // The order that is to be carried out is for the command in the machine's file.
-  bool is_as_configured() const { return is_as_configured_; }
+  // Of the order that is to be carried out.
+  RestartChoices choices() const { return choices_; }
   // Says whether the reply was to one of its requests.
   bool on_reply(uint64_t id, const io::EtcdReply& reply, replica::Node& node);
 
@@ -37,14 +42,15 @@ class RestartWatch {
   std::vector<std::pair<uint64_t, io::EtcdRequest>> held_;  // meanwhile
   replica::Node* node_ = nullptr;                           // from the first reply on
   std::optional<replica::RestartOrder> order_;
-  bool is_as_configured_ = false;
+  RestartChoices choices_;
 };
 
 // Such a one keeps its guest, which may be the last copy. It would take over, so none obeys.
 std::optional<replica::Member> replica_without_disk(const replica::Record& record);
 
 // The operator's side. These throw Error if etcd can't be reached.
-void order_restart(const config::Config& config, const replica::Record& record, bool as_configured);
+void order_restart(const config::Config& config, const replica::Record& record,
+                   RestartChoices choices);
 bool restart_is_ordered(const config::Config& config, const replica::Record& record);
 void withdraw_restart(const config::Config& config);
 

@@ -167,7 +167,9 @@ struct Machine {
   std::array<int, kMaxCores + 1> core_pids;
   std::array<int64_t, kMaxCores + 1> interrupted_at_ns;
   std::array<int64_t, kMaxCores + 1> answered_at_ticks;  // by the thread that has that core
-  int64_t progressed_at_ticks;                           // see watchdog::begin_batch()
+  bool has_called_libc;         // the runtime, which it does only when a check fails
+  bool hands_over_copies;       // see HandOver
+  int64_t progressed_at_ticks;  // see watchdog::begin_batch()
 };
 
 inline Machine& machine() { return *reinterpret_cast<Machine*>(kMachineAddress); }

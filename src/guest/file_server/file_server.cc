@@ -5,6 +5,7 @@
 #include "guest/file_server/known_nodes.h"
 #include "guest/file_server/session.h"
 #include "guest/tcp/mounts.h"
+#include "guest/threads/phase.h"
 
 namespace abreast::guest::file_server {
 namespace {
@@ -37,6 +38,7 @@ void accept_mounts() {
       continue;
     }
     sessions->push_back(*session);
+    has_served_mount = true;
     if (session_count++ == 0) ticker->set(after(Session::kTickNs), Session::kTickNs);
   }
 }

@@ -209,7 +209,8 @@ bool has_name(Node& file) {
 }
 
 bool is_kept(const Mapping& mapping) {
-  return server_has_ended() && std::ranges::count(control().bequest.kept, region_of(mapping)) != 0;
+  return leaves_pages_in_place() &&
+         std::ranges::count(control().bequest.kept, region_of(mapping)) != 0;
 }
 
 }  // namespace
@@ -324,10 +325,13 @@ const Mapping* find_kept_mapping(Node& file, int64_t offset) {
   });
 }
 
+void write_place_of(const Mapping& mapping, state::Writer& writer) {
+  writer.add(state::KeptMemory{mapping.offset, mapping.begin, mapping.bytes()});
+}
+
 void write_kept_mappings(Node& file, state::Writer& writer) {
   file.mappings().visit_while([&](const Mapping& mapping) {
-    if (is_kept(mapping))
-      writer.add(state::KeptMemory{mapping.offset, mapping.begin, mapping.end - mapping.begin});
+    if (is_kept(mapping)) write_place_of(mapping, writer);
     return true;
   });
 }

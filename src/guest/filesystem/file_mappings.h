@@ -39,6 +39,8 @@ void keep_named_files_mappings(Bequest& bequest);
 // These two go by Control::bequest. The first gives the one that has that byte, or null.
 const Mapping* find_kept_mapping(Node& file, int64_t offset);
 void write_kept_mappings(Node& file, state::Writer& writer);
+// The next guest then adopts a mapping like that one, at the same address.
+void write_place_of(const Mapping& mapping, state::Writer& writer);
 
 // Takes pages that the last build left in the image as a shared, writable mapping. Gives up if
 // their addresses are not free. Until it is claimed the mapping doesn't hold its file, and goes

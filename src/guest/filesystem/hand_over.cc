@@ -166,7 +166,7 @@ class Sender {
 
 // The next guest has borrowed its first thread's stack already.
 Stretch kept_files() {
-  if (!server_has_ended() || written_file_bytes < kLeastKeptBytes) return {};
+  if (!leaves_pages_in_place() || written_file_bytes < kLeastKeptBytes) return {};
   const auto [address, bytes] = window::borrowed_after(kCallStackBytes);
   return {address, address + bytes};
 }

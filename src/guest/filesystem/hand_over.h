@@ -7,7 +7,7 @@
 namespace abreast::guest {
 
 // The addresses that the host is to leave as they are for the next build, so that files need not be
-// copied. They are none, unless the server has ended for a deploy.
+// copied. They are none, unless leaves_pages_in_place().
 Stretch kept_files();
 
 // For a parked guest. It waits for them to be read.

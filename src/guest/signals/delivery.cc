@@ -73,7 +73,7 @@ void deliver(const siginfo_t& details, Frame* frame) {
   int signal = details.si_signo;
   if (is_ignored(signal)) return;
   if (action_for(signal).is_default()) {
-    if (signal == SIGTERM || is_rehearsing) end_server_if_told(128 + signal);
+    end_server_by_signal(signal);
     die_of_signal(signal);
   }
 
@@ -94,7 +94,11 @@ void deliver(const siginfo_t& details, Frame* frame) {
 }
 
 void handle_fault(Frame& frame) {
-  if (is_rehearsing && is_fatal(frame.signal)) end_server_if_told(128 + frame.signal);
+  if (is_fatal(frame.signal)) {
+    const int signal = frame.signal == SIGKILL ? SIGSEGV : frame.signal;  // no stack for a handler
+    end_server_by_signal(signal);
+    die_of_signal(signal);
+  }
   siginfo_t details{.si_signo = frame.signal, .si_code = frame.code};
   details.si_addr = frame.address;
   const auto page = reinterpret_cast<uintptr_t>(frame.address) / kPageBytes * kPageBytes;

@@ -36,7 +36,8 @@ void divert(void* context, Frame frame) {
   greg_t* registers = registers_of(context);
   std::copy_n(registers, NGREG, frame.registers.begin());
   uintptr_t stack = registers[REG_RSP];
-  // A fatal fault, which only a rehearsal lets come here, may have left no room on that stack.
+  // A fatal fault, which comes here if the guest outlasts its server, may have left no room on that
+  // stack.
   if (frame.cause == Frame::Cause::kFault && !is_fatal(frame.signal)) {
     stack = stack_for_handler(frame.signal, stack);
   } else if (!interrupted_thread().is_on_call_stack(
@@ -78,6 +79,7 @@ void on_trapped_call(int signal, siginfo_t* details, void* context) {
     if (!is_at_unserved_call(registers_of(context))) return;
   }
   registers_of(context)[REG_RCX] = 0;
+  machine().has_called_libc |= machine().in_runtime;
   divert(context, {.cause = Frame::Cause::kCall});
 }
 
@@ -163,9 +165,9 @@ void on_fault(int signal, siginfo_t* details, void* context) {
   const bool of_data = (signal == SIGSEGV || signal == SIGBUS) &&
                        reinterpret_cast<greg_t>(details->si_addr) != registers[REG_RIP];
   if (machine().in_runtime && machine().core == 0 && of_data && abandon_call(registers)) return;
-  if (machine().in_runtime || (is_fatal(signal) && !is_rehearsing)) die_of_signal(signal);
+  if (machine().in_runtime || (is_fatal(signal) && !outlasts_server())) die_of_signal(signal);
   // Linux too kills a process whose handler has no stack.
-  if (is_rehearsing && leaves_handler_no_stack(signal, *details, registers)) signal = SIGKILL;
+  if (outlasts_server() && leaves_handler_no_stack(signal, *details, registers)) signal = SIGKILL;
   divert(context, {.cause = Frame::Cause::kFault,
                    .signal = signal,
                    .code = details->si_code,
@@ -197,7 +199,7 @@ Frame* serve_store(Frame& frame) {
     frame.cause = Frame::Cause::kNone;
     return leave_frame(frame, 0);
   }
-  if (is_fatal(frame.signal) && !is_rehearsing) die_of_signal(frame.signal);
+  if (is_fatal(frame.signal) && !outlasts_server()) die_of_signal(frame.signal);
   frame.cause = Frame::Cause::kFault;
   return frame.push_below(stack_for_handler(frame.signal, frame.registers[REG_RSP]));
 }

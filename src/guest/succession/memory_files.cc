@@ -5,6 +5,7 @@
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/regular_file.h"
+#include "guest/threads/phase.h"
 
 namespace abreast::guest::memory_files {
 namespace {
@@ -32,6 +33,11 @@ void write(StoredFile& file, state::Writer& writer) {
                          .accessed_ns = to_nanoseconds(status.st_atim),
                          .modified_ns = to_nanoseconds(status.st_mtim),
                          .changed_ns = to_nanoseconds(status.st_ctim)});
+  // Copies go straight to their old addresses. In the file too they would take twice the memory.
+  node.mappings().visit_while([&](const Mapping& mapping) {
+    if (mapping.holds_bytes() && !leaves_pages_in_place()) write_place_of(mapping, writer);
+    return true;
+  });
   const MutableBytes page(machine().file_block.data(), kPageBytes);
   for (int64_t at = 0; at < node.size() && (at = node.next_data(at, node.size())) < node.size();) {
     const Mapping* kept = find_kept_mapping(node, at);
@@ -59,8 +65,14 @@ StoredFile& restore(const state::File& form) {
 
 void restore_part(StoredFile& file, const state::Record& record) {
   if (record.tag == state::Tag::kFileData) {
+    const int64_t offset = record.as<state::FileData>().offset;
+    if (const Mapping* place = find_unclaimed_mapping(file.node(), offset, record.tail.size())) {
+      const MutableBytes room = place->part(offset, offset + std::ssize(record.tail));
+      if (room.size() != record.tail.size()) give_up("the last build's state came damaged");
+      return void(copy_bytes(record.tail, room.data()));
+    }
     const struct stat before = file.node().attributes();
-    check_room(file.node().write(record.tail, record.as<state::FileData>().offset));
+    check_room(file.node().write(record.tail, offset));
     file.node().attributes() = before;
     return;
   }

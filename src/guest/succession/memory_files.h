@@ -1,5 +1,5 @@
 // Stored memfds on their way to the next build. What the server had mapped, shared and writable, as
-// it ended stays where it is. Only the rest is copied.
+// it ended keeps its address. In a deploy its pages stay too, and only the rest is copied.
 #pragma once
 
 #include "guest/control.h"

@@ -64,6 +64,13 @@ void rehearse_signal(int signal) {
   if (signal != 0) send_from_manager(signal);
 }
 
+// A request that waits may be the very one that the server crashed or hung on.
+void end_for_restart() {
+  if (!server_has_ended()) kill_server();
+  tcp::only_stack().reset_everything();
+  has_settled_bequest = false;
+}
+
 // What operators have ordered outlasts even a restart.
 void write_orders(state::Writer& writer) {
   for (Limit limit : kEveryLimit) {
@@ -73,6 +80,19 @@ void write_orders(state::Writer& writer) {
                      row_of(limit).name);
   }
   for (uint64_t id : signal_ids) writer.add(state::Signal{id});
+}
+
+void write_store(state::Writer& writer, bool with_connections) {
+  descriptor_store::for_each([&](const Stored& stored) {
+    const state::Holder holder{state::Holder::kStore, stored.file.status_flags, stored.is_polled};
+    if (stored.file.kind == File::Kind::kSocket) {
+      auto& socket = static_cast<tcp::TcpSocket&>(stored.file);
+      return with_connections ? socket.hand_over(writer, holder, stored.name)
+                              : socket.hand_over_port(writer, holder, stored.name);
+    }
+    memory_files::write(static_cast<StoredFile&>(stored.file), writer);
+    writer.add_named(holder, stored.name);
+  });
 }
 
 void take_limit(const state::Record& record) {
@@ -147,6 +167,7 @@ void obey(const wire::Order& order) {
     case wire::Order::kReplay:
       return chance::note_replay();
     case wire::Order::kEndServer:
+      if (order.signal == SIGKILL) return end_for_restart();
       if (server_phase == ServerPhase::kEnding || server_has_ended()) return;
       server_phase = ServerPhase::kEnding;
       drop_stand_ins_at_ns = kNever;
@@ -182,7 +203,7 @@ int64_t next_timer_ns() { return drop_stand_ins_at_ns; }
 void publish() {
   publish_signals();
   if (!server_has_ended()) return;
-  Bequest bequest{.exit_status = server_exit_status,
+  Bequest bequest{.exit_status = servers_end.shell_status(),
                   .refused_descriptors = descriptor_store::refusals()};
   if (const Stretch files = kept_files(); !is_empty(files))
     bequest.kept[bequest.kept_count++] = {files.lower(), window::offset_of(files.lower()),
@@ -200,7 +221,10 @@ void publish() {
 }
 
 void bequeath(state::Writer& writer) {
-  if (!server_has_ended()) return write_orders(writer);
+  if (!leaves_pages_in_place()) {
+    write_orders(writer);
+    return write_store(writer, /*with_connections=*/false);
+  }
   publish();
   writer.add(describe_clock());
   writer.add(describe_entropy());
@@ -208,13 +232,7 @@ void bequeath(state::Writer& writer) {
     writer.add(state::KeptFiles{files.lower(), length(files)});
   write_orders(writer);
   tcp::hand_over_unstored(tcp::only_stack(), writer);
-  descriptor_store::for_each([&](const Stored& stored) {
-    const state::Holder holder{state::Holder::kStore, stored.file.status_flags, stored.is_polled};
-    if (stored.file.kind == File::Kind::kSocket)
-      return static_cast<tcp::TcpSocket&>(stored.file).hand_over(writer, holder, stored.name);
-    memory_files::write(static_cast<StoredFile&>(stored.file), writer);
-    writer.add_named(holder, stored.name);
-  });
+  write_store(writer, /*with_connections=*/true);
 }
 
 void inherit(Bytes block) {
@@ -228,6 +246,7 @@ void inherit(Bytes block) {
 }
 
 void start_server(char** environment) {
+  if (server_phase != ServerPhase::kStarting) tcp::only_stack().ports.await_server();
   was_passed_descriptors = descriptor_store::pass_to_server(environment);
 }
 

@@ -15,7 +15,8 @@ int64_t next_timer_ns();
 // Fills Control::bequest if the server has ended. Call after a park too.
 void publish();
 
-// For a parked guest. Unless the server has ended, it writes only the limits, for a restart.
+// For a parked guest. Unless it leaves_pages_in_place(), it writes only what outlasts a restart:
+// the limits, and the store without its connections.
 void bequeath(state::Writer& writer);
 // These two are for a guest that has taken no batch: the first for each block, then the second.
 void inherit(Bytes block);

@@ -237,7 +237,7 @@ void Connection::hand_over(state::Writer& writer, const Holder& holder, std::str
   writer.add_named(holder, name);
 }
 
-void Listener::hand_over(state::Writer& writer, const Holder& holder, std::string_view name) {
+void Listener::hand_over_port(state::Writer& writer, const Holder& holder, std::string_view name) {
   state::Listener form{.address = address_.value, .port = port_};
   if (listening_) form.flags |= state::Listener::kListening;
   if (bound_link.is_linked()) form.flags |= state::Listener::kReachable;
@@ -245,6 +245,10 @@ void Listener::hand_over(state::Writer& writer, const Holder& holder, std::strin
   writer.add(form);
   write_options(writer);
   writer.add_named(holder, name);
+}
+
+void Listener::hand_over(state::Writer& writer, const Holder& holder, std::string_view name) {
+  hand_over_port(writer, holder, name);
   queue_.visit_while([&](Connection& connection) {
     connection.hand_over(writer, {.who = Holder::kLastListener}, {});
     return true;

@@ -21,7 +21,13 @@ long open_socket(int family, int type, int protocol) {
 }
 
 bool Ports::has_listener() {
-  return bound.find([](const Listener& each) { return each.listening(); }) != nullptr;
+  return !awaits_server &&
+         bound.find([](const Listener& each) { return each.listening(); }) != nullptr;
+}
+
+void Ports::await_server() {
+  drop_stand_ins();
+  awaits_server = true;
 }
 
 void Ports::publish_one() {
@@ -101,6 +107,7 @@ void Listener::stop_listening() {
 }
 
 uint32_t Listener::readiness() {
+  stack().ports.note_server();
   if (!listening_) return EPOLLOUT | EPOLLHUP;
   return queue_.empty() && !loopback.has_callers() ? 0 : uint32_t{EPOLLIN};
 }
@@ -178,6 +185,7 @@ long Listener::listen() {
   if (!bound_link.is_linked()) return 0;
   control().listening_port = port_;
   stack().ports.server_has_listened = true;
+  stack().ports.note_server();
   stack().ports.bound.visit_while([&](Listener& other) {
     if (!other.is_stand_in || other.port_ != port_) return true;
     take_queue_of(other);
@@ -188,6 +196,7 @@ long Listener::listen() {
 }
 
 Socket* Listener::accept() {
+  stack().ports.note_server();
   if (loopback.has_callers()) return loopback.accept();
   if (!queue_.empty()) {
     begin_serving();

@@ -30,6 +30,8 @@ class Listener final : public TcpSocket {
   SocketAddress own_address() const override { return make_address(address_, port_); }
   void hand_over(state::Writer& writer, const state::Holder& holder,
                  std::string_view name) override;
+  void hand_over_port(state::Writer& writer, const state::Holder& holder,
+                      std::string_view name) override;
 
   uint16_t port() const { return port_; }
   Binding binding() const { return {address_, options.family, options.ipv6_only}; }
@@ -73,10 +75,17 @@ struct Ports {
   bool has_listener();
   void publish_one();  // as Control::listening_port
   void drop_stand_ins();
+  // For a restart. A listener from the store then counts only once the server has turned to it, so
+  // a server that can't start is not taken for one that serves.
+  void await_server();
+  void note_server() {
+    if (awaits_server) awaits_server = false;  // a store each time would dirty the page
+  }
 
   List<Listener, &Listener::bound_link> bound;
   uint32_t chosen_count = 0;  // for sockets that named none
   bool server_has_listened = false;
+  bool awaits_server = false;
   // See mounts.h.
   Listener* mounts_listener = nullptr;
   void (*tell_of_mounts_segment)(const wire::Tuple&) = nullptr;

@@ -81,6 +81,8 @@ class TcpSocket : public Socket {
   // Writes its records for the next build, and those of the connections in its queue.
   virtual void hand_over(state::Writer& writer, const state::Holder& holder,
                          std::string_view name) = 0;
+  // For a restart, which no connection outlasts.
+  virtual void hand_over_port(state::Writer&, const state::Holder&, std::string_view /*name*/) {}
   void restore_options(const state::Record& record);
 
   const Tuning& tuning() const { return tuning_ != nullptr ? *tuning_ : kUsualTuning; }

@@ -37,7 +37,6 @@ size_t Stack::take_some_packets(size_t most) {
 
 void Stack::start() { table.start(); }
 
-// See wire::Batch::kRevived.
 void Stack::reset_everything() const {
   table.for_each([](Connection& connection) {
     Focus focus(connection);

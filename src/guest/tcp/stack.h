@@ -24,6 +24,8 @@ class Stack {
   void take_packets(const wire::Batch& batch);
   // Sends what can be sent on every connection that has changed since the last call.
   void flush() { sender.flush(); }
+  // For a revival or a restart. The server reads nothing more from any connection.
+  void reset_everything() const;
   int64_t next_timer_ns() const { return timers.next_ns(); }
 
   // Its parts, for this folder alone. Those that every request writes to come first, on one page.
@@ -41,7 +43,6 @@ class Stack {
 
  private:
   size_t take_some_packets(size_t most);
-  void reset_everything() const;
   void close_left_open();
 };
 

@@ -69,6 +69,7 @@ bool cannot_wake() {
 void report_oldest(int64_t next_ns, size_t runaway_threads) {
   const bool is_listening = hooks.is_listening();
   setbacks::note_listening(is_listening);
+  const ServersEnd end = take_unreported_end();
   send_record({bytes_of(wire::Consumed{.not_listening = !is_listening,
                                        .runaway_threads = as_reported(runaway_threads),
                                        .deadlocks = as_reported(deadlocks()),
@@ -83,7 +84,9 @@ void report_oldest(int64_t next_ns, size_t runaway_threads) {
                                        .may_hang_unseen = inner_waits::may_hang_unseen(),
                                        .cannot_wake = cannot_wake(),
                                        .has_several_cores = cores::are_several(),
-                                       .repeats = chance::repeats()}),
+                                       .repeats = chance::repeats(),
+                                       .ending = end.how,
+                                       .ending_number = end.number}),
                chance::draws()});
   publish_records();
   publish_notes();

@@ -106,7 +106,7 @@ long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent
 }
 
 long sys_exit_group(int status) {
-  end_server_if_told(status & UINT8_MAX);
+  end_server_by_exit(status & UINT8_MAX);
   flush_output();
   return kernel(SYS_exit_group, status);
 }

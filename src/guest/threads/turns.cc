@@ -116,7 +116,9 @@ void ready_one_busy() {
   overdue = true;
 }
 
-size_t busy_threads() { return busy_count + dispatcher->background() + held_background_count; }
+size_t busy_threads() {
+  return server_has_ended() ? 0 : busy_count + dispatcher->background() + held_background_count;
+}
 
 size_t idle_helpers() {
   size_t count = 0;
@@ -365,6 +367,12 @@ void begin_sole_call() { sole_thread = running_thread; }
 void end_sole_call() {
   sole_thread = nullptr;
   move_all(*held, *deferred);
+}
+
+void hold_all_threads() {
+  sole_thread = &*ended;
+  move_all(*ready, *held);
+  move_all(*deferred, *held);
 }
 
 bool is_in_sole_call() { return sole_thread != nullptr && !is_on_batch_stack(); }

@@ -29,6 +29,8 @@ void wait_for_next_batch();
 // From the first of these to the second, no other thread runs if this one pauses. Batches go on.
 void begin_sole_call();
 void end_sole_call();
+// For good. No thread may be running on any core.
+void hold_all_threads();
 // Whether the caller is part of such a call, and not of a batch's own work.
 bool is_in_sole_call();
 

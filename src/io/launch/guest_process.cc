@@ -18,6 +18,7 @@
 
 #include "base/check.h"
 #include "base/poll.h"
+#include "base/process_end.h"
 #include "base/random.h"
 #include "base/shortage.h"
 #include "io/launch/runtime_interface.h"
@@ -192,8 +193,8 @@ GuestProcess::GuestProcess(const Options& options)
   or_throw(pidfd_.get(), "watch the guest's process");
 }
 
-Descriptor GuestProcess::hand_over_files() {
-  control_->hands_over_files = 1;
+Descriptor GuestProcess::hand_over_files(guest::HandOver how) {
+  control_->hands_over_files = how;
   check_files();
   return std::move(files_reader_);
 }
@@ -201,7 +202,7 @@ Descriptor GuestProcess::hand_over_files() {
 void GuestProcess::copy_state_to(const Descriptor& file, const std::stop_token& stop) const {
   constexpr size_t kPartBytes = 256 << 10;
   constexpr Duration kLookEvery = 200us;
-  control_->hands_over_files = 1;
+  control_->hands_over_files = guest::HandOver::kInPlace;
   check_files();
   Buffer part(kPartBytes);
   bool is_whole = true;  // if not, the guest must still be let finish
@@ -218,7 +219,7 @@ void GuestProcess::copy_state_to(const Descriptor& file, const std::stop_token& 
     std::array<pollfd, 1> watched{{{files_reader_.get(), POLLIN}}};
     poll_until(watched, Clock::now() + kLookEvery);
   }
-  control_->hands_over_files = 0;
+  control_->hands_over_files = guest::HandOver::kNone;
   if (!is_whole) throw Error("This machine has no memory for a copy of the server's files.");
 }
 
@@ -254,9 +255,7 @@ GuestProcess::~GuestProcess() {
 }
 
 static GuestProcess::Exit describe_exit(bool by_itself, int status) {
-  std::string number = std::to_string(status);
-  if (by_itself) return {"exited with status " + number};
-  return {"was killed by signal " + number + " (" + strsignal(status) + ")", status == SIGKILL};
+  return {describe_end(by_itself, status), !by_itself && status == SIGKILL};
 }
 
 std::optional<std::string> GuestProcess::exit_reason() const {

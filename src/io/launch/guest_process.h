@@ -233,10 +233,14 @@ class GuestProcess {
   }
   // Has a parked guest send its files to what this gives, and end. It outlives this object for
   // that.
-  Descriptor hand_over_files();
+  Descriptor hand_over_files(guest::HandOver how = guest::HandOver::kCopies);
   // The same for a guest whose server has ended, which stays parked. It blocks until `file` has
   // all. Throws Error if the guest dies, or if it is stopped.
   void copy_state_to(const Descriptor& file, const std::stop_token& stop) const;
+  // See Control::outlasts_server. A runtime of 0.1.0 ends all the same.
+  void outlast_server(bool outlasts) const {
+    if ((control_->outlasts_server != 0) != outlasts) control_->outlasts_server = outlasts ? 1 : 0;
+  }
   // Once it has reported wire::ServerPhase::kEnded. The guest may have written anything there.
   guest::Bequest bequest() const { return control_->bequest; }
   bool took_store() const { return control_->took_store != 0; }

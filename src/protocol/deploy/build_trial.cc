@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <csignal>
+
 #include "protocol/flow/tuning.h"
 
 namespace abreast::replica {
@@ -58,7 +60,8 @@ BuildTrial::BuildTrial(Environment& environment, const Clocks& clocks, ServiceCl
                     kLongestRehearsal);
   } else {
     environment_.resume_guest();
-    issue(0, wire::Order{.kind = wire::Order::kEndServer});
+    issue(0, wire::Order{.kind = wire::Order::kEndServer,
+                         .signal = static_cast<uint8_t>(order_.is_restart ? SIGKILL : 0)});
   }
 }
 

@@ -26,6 +26,9 @@ struct DeployOrder {
   bool drops_store = false;      // the new build gets nothing that the old one has stored
   uint8_t rehearsed_signal = 0;  // if any, nothing is deployed
   bool heeds_backlog = false;    // less time is allowed if clients would wait for over 2 s
+  // The old server is not asked to end, and every connection is reset. A release with no command
+  // stands for the present one.
+  bool is_restart = false;
 };
 
 // What a deploy would cost, if an operator confirmed it.

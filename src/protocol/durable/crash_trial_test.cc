@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "support/known_bug.h"
-
 namespace abreast::replica {
 namespace {
 
@@ -261,7 +259,9 @@ TEST_F(CrashTrialTest, GivesUpOnlyOnAStateThatCrashesWithNoInput) {
   EXPECT_FALSE(trial_.state_cannot_go_on());
 }
 
-TEST_F(CrashTrialTest, AndOnOneThatEveryRequestCrashes) {
+// Clients alone could make it look so, and must not be able to have the server's memory thrown
+// away.
+TEST_F(CrashTrialTest, ButOnlyWarnsOfOneThatEveryRequestCrashes) {
   for (uint16_t port = 1; port <= 20; ++port) {
     client_ = {port};
     feed(port);
@@ -269,7 +269,7 @@ TEST_F(CrashTrialTest, AndOnOneThatEveryRequestCrashes) {
     run({port});
     EXPECT_EQ(trial_.offenders().keep_coming(), port >= 3);
   }
-  support::known_bug(791, [&] { EXPECT_TRUE(trial_.state_cannot_go_on()); });
+  EXPECT_FALSE(trial_.state_cannot_go_on());
 }
 
 TEST_F(CrashTrialTest, TriesAStateThatCrashesByItselfLessAndLessOften) {

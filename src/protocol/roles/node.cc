@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/process_end.h"
 #include "protocol/link/own_versions.h"
 #include "protocol/roles/backup.h"
 #include "protocol/roles/primary.h"
@@ -28,6 +29,11 @@ static bool may_go_back_to_disks(const Replica& replica) {
   if (!replica.session) return false;
   const Record& record = replica.session->record();
   return record.primary != replica.self || record.disk_of(replica.settings.name) != nullptr;
+}
+
+static bool is_primary_with_backup(const Replica& replica) {
+  return replica.session && replica.session->record().primary == replica.self &&
+         replica.session->record().backup;
 }
 
 Node::Node(Environment& environment, Settings settings, Time now)
@@ -293,6 +299,13 @@ void Node::take_record(Bytes record) {
   } else if (const auto* consumed = std::get_if<wire::Consumed>(&event)) {
     if (replica_.crash_trial.has_just_deadlocked(*consumed) && may_go_back_to_disks(replica_))
       return on_guest_lost("has deadlocked", Death::kCrash);
+    if (consumed->ending != wire::Consumed::Ending::kNone) {
+      // The backup's twin may be sound. If not, it is kept, as any last copy is.
+      const std::string how =
+          describe_end(consumed->ending == wire::Consumed::Ending::kExit, consumed->ending_number);
+      if (is_primary_with_backup(replica_)) return on_guest_lost(how, Death::kCrash);
+      replica_.environment.log(fmt::format("The server {}. Its files are kept.", how));
+    }
     replica_.health.triage.on_guest_progress();
     role_->on_guest_consumed(*consumed);
   } else if (std::holds_alternative<wire::Parked>(event)) {

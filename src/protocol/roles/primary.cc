@@ -426,6 +426,7 @@ void Primary::on_guest_output(const Output& output) {
 
 void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   has_listened_ |= consumed.not_listening == 0;
+  server_has_ended_ = consumed.phase == wire::ServerPhase::kEnded;
   guest_consumed_at_ = replica_.clocks.awake;
   answer_waits_.on_consumed(consumed.batch, replica_.clocks.now);
   if (consumed.batch == first_batch_) replica_.switchover.finish(replica_.clocks.now);
@@ -567,6 +568,10 @@ bool Primary::on_progress(const Progress& progress) {
   answer_waits_.on_compared(progress.compared_batch, progress.new_miscompares, replica_.clocks.now);
   runaway_guard_.on_compared(progress.compared_batch, progress.needs_checkpoint != 0);
   runaway_guard_.backup_consumed(progress.consumed);
+  // If this one is about to end too, this replica steps down before the cut.
+  const bool has_ended = progress.consumed.phase == wire::ServerPhase::kEnded;
+  if (!std::exchange(backups_server_has_ended_, has_ended) && has_ended && !server_has_ended_)
+    request_checkpoint(Overwrite::kAlways);
   backups_held_bytes_ = progress.held_bytes;
   miscompares_ += progress.new_miscompares;
   checkpointer_->on_miscompares(progress.new_miscompares);

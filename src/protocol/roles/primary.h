@@ -254,6 +254,8 @@ class Primary : public Role {
   const uint64_t first_batch_;
   bool founding_;
   bool has_listened_;
+  bool server_has_ended_ = false;  // and its guest has outlasted it
+  bool backups_server_has_ended_ = false;
   bool has_dialled_ = false;  // or sent a datagram, before it listened
   static constexpr Duration kServerListensWithin = 20s;
   Time way_back_ends_at_ = replica_.clocks.awake + kServerListensWithin;

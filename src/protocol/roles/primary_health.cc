@@ -327,6 +327,11 @@ void Primary::describe(Status& status) const {
         fmt::format("Output waits for a new backup, because {}.", session_.record().reason);
   } else if (!status.serving) {
     status.note = has_listened_ ? "Waiting for a lease." : "Waiting for the server to listen.";
+  } else if (server_has_ended_) {
+    status.serving = false;
+    status.note =
+        "The server has exited or crashed. Its files and its store of descriptors are kept, and "
+        "`abreast restart` on this machine starts it anew.";
   } else if (batcher_.guest_stuck_for() > kNotServingOnceStuckFor) {
     status.serving = status.is_protected = false;
     status.note =

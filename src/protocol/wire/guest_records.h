@@ -65,9 +65,11 @@ struct Order {
     // Unless one with that id has been given lately, the server neither handles nor blocks it, or
     // the phase is not kServing. An id of 0 makes it a rehearsal, which enters kEnding.
     kSignal,
-    kEndServer,  // by SIGTERM, for a deploy: see ServerPhase
-    kDraw,       // in a replay: the next of the values that followed this batch's Consumed
-    kReplay,     // the batch is a replay's. A kDraw says so too, and may leave no room for this
+    // By SIGTERM, for a deploy: see ServerPhase. Or, in the batch after a cut, by a `signal` of
+    // SIGKILL, which also resets every connection. An earlier runtime ignores that field.
+    kEndServer,
+    kDraw,    // in a replay: the next of the values that followed this batch's Consumed
+    kReplay,  // the batch is a replay's. A kDraw says so too, and may leave no room for this
   };
 
   uint8_t limit = 0;
@@ -252,7 +254,11 @@ struct Consumed {
   uint8_t cannot_wake = 0;
   uint8_t has_several_cores = 0;
   Repeats repeats = Repeats::kNever;
-  uint8_t spare[2] = {};
+  // The server has ended since the last of these, and the guest has outlasted it: see
+  // Control::outlasts_server.
+  enum class Ending : uint8_t { kNone, kExit, kSignal };
+  Ending ending = Ending::kNone;
+  uint8_t ending_number = 0;  // the status, or the signal
 };
 
 // Of a guest that is parked at a cut, to compare with its twin's. An earlier runtime leaves zeros.
