@@ -139,7 +139,7 @@ std::vector<replica::Testimony> ask_running(const std::vector<config::Config>& s
 // Returns whether this release is known to be able to join.
 bool check_joining(const config::Config& config, const std::vector<config::Config>& services,
                    bool must_know, Warnings& warnings) {
-  if (!must_know && !runs_here(config)) return false;
+  if (!must_know && (config.is_keeper() || !runs_here(config))) return false;
   auto doubt = [&](const Error& error) {
     const std::string sentence =
         fmt::format("Cannot tell whether this release can join the service. {}", error.what());

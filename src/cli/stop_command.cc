@@ -68,7 +68,7 @@ std::set<std::string> wait_until_ended(const config::Config& config,
 }
 
 void stop(const Target& target, bool confirmed) {
-  const config::Config config = target.load_any();
+  const config::Config config = target.load();
   if (config.in_fleet()) throw Error("A fleet has no storage, so stopping would lose the state.");
   stored_record(config);
   if (!confirmed) {

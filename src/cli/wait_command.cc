@@ -56,7 +56,7 @@ Obstacle look_at_fleet(const config::Config& config) {
 Obstacle look_at_pair(const config::Config& config) {
   nlohmann::json status = ask(config, "status");
   if (status["protected"]) return std::nullopt;
-  if (status["role"] == "spare" || status["role"] == "keeper") {
+  if (status["role"] == "spare") {
     const auto record = daemon::read_record(config, daemon::kTryEachMember).record;
     if (record && record->backup) {
       Obstacle obstacle = ask_replicas(config, *record);
@@ -91,7 +91,7 @@ void add_wait_command(CLI::App& app) {
   CLI::App* wait = add_service_command(
       app, "wait", "Waits until the service has a backup in step, and shows the copy's progress",
       [=](const Target& target) {
-        wait_until_protected(target.load_any(), *timeout_s);
+        wait_until_protected(target.load(), *timeout_s);
         std::puts("Protected.");
       });
   wait->add_flag("--protected")

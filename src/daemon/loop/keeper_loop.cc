@@ -64,6 +64,7 @@ Answer KeeperLoop::answer(const std::string& command) {
                                .log_lines_dropped = io::log_lines_dropped()};
   return [status = node_.status(), machine = std::move(machine),
           to_json = command == "measures" ? admin::measures_json : admin::status_json]() mutable {
+    status.storage = {};  // it has no store, but only what it keeps
     machine.machine_memory = config::machine_memory();
     return to_json(status, machine);
   };

@@ -330,6 +330,9 @@ Answer Loop::describe(bool with_histograms) {
   std::ranges::copy(advice_on_settings(config_, machine.release, status.record),
                     std::back_inserter(machine.advice));
   machine.risks = risks_of_machine(config_, machine.remarks);
+  if (const std::string trouble = environment_.kept_status().trouble;
+      !status.keeper.empty() && !trouble.empty())
+    machine.advice.push_back(fmt::format("{} can keep nothing: {}", status.keeper, trouble));
   return [status = std::move(status), machine = std::move(machine), with_histograms,
           volumes = config_.guest.volumes, storage = config_.storage,
           on_files = environment_.origin().adviser(),

@@ -100,7 +100,10 @@ std::vector<std::string> SeatEnvironment::advice(const replica::Node& node) cons
   if (!node.arbiter_trouble().empty()) advice.push_back(node.arbiter_trouble());
   if (const std::string_view hidden = etcd_.shortcoming(); !hidden.empty())
     advice.emplace_back(hidden);
+  // A keeper may have no route to the replicas, and waits to be called.
+  if (config_.is_keeper()) return advice;
   for (const config::SocketAddress& seat : seats_) {
+    if (seat == config_.service.keeper && seat != keeper_) continue;  // it has been replaced
     if (const std::string trouble = seat_lines_.trouble_with(seat); !trouble.empty())
       advice.push_back(fmt::format("The seat at {} can't be called: {}.", seat.text(), trouble));
   }
