@@ -8,11 +8,12 @@ from pathlib import Path
 
 from lab import processes
 from lab.single_faults import STEADY_S
+from lab.status import is_paired
 from support import Load, SystemTest
 
 LOAD = {"connections": 200, "rate": 2000, "hw_share": 0.001, "trickle": 20}
 WARM_JOIN = "The joiner is warm"
-EVICTION = "Taking over in epoch|Pairing anew in epoch"
+EVICTION = "Taking over in epoch|Without a backup in epoch"
 
 
 class WarmSpare(SystemTest):
@@ -35,7 +36,7 @@ class WarmSpare(SystemTest):
         return names(status)[0]
 
     def wait_for_twin(self, lab):
-        return lab.wait_protected(20)
+        return lab.wait_paired(20)
 
     def wait_for_lost_dials(self):
         """Or one could lose its SYN to each of two failovers, and so break the bound on stalls."""
@@ -47,10 +48,12 @@ class WarmSpare(SystemTest):
         with self.load(lab):
             for role in ("backup", "primary"):
                 spare = self.warm_spare(lab)
+                lab.wait_protected(20)
                 time.sleep(0.5)
                 survivor = lab.kill(role)["primary"]
                 self.assertEqual(self.wait_for_twin(lab)["backup"], spare)
                 self.assertEqual(lab.log(survivor).count(WARM_JOIN), 1)
+            lab.restart(20)
             self.wait_for_lost_dials()
             self.assertEqual(lab.kill("primary")["primary"], spare)
             time.sleep(0.5)
@@ -61,6 +64,7 @@ class WarmSpare(SystemTest):
             spare = self.warm_spare(lab)
             survivor = lab.kill("backup")["primary"]
             self.assertEqual(self.wait_for_twin(lab)["backup"], spare)
+            lab.restart(20)
             self.assertEqual(lab.kill("primary")["primary"], spare)
             self.assertIn(WARM_JOIN, lab.log(survivor))
             time.sleep(0.5)
@@ -146,7 +150,7 @@ class VerifiedWarmSpare(WarmSpare):
             return status["machines"].get(status["backup"]) or {}
 
         status = lab.wait_for(
-            "a verdict", lambda now: now["protected"] and backups(now)["images_verified_total"], 20
+            "a verdict", lambda now: is_paired(now) and backups(now)["images_verified_total"], 20
         )
         self.assertEqual(backups(status)["images_differed_total"], 0)
         return status
@@ -166,6 +170,6 @@ class ColdSpare(SystemTest):
 
         with_shadow_kib = private_kib()
         lab.fault("pause backup")
-        lab.wait_for("the spare", lambda now: now["protected"] and now["backup"] != backup, 20)
+        lab.wait_for("the spare", lambda now: is_paired(now) and now["backup"] != backup, 20)
         lab.fault("resume")
         lab.wait_for("its memory", lambda _: private_kib() < with_shadow_kib - cards_kib // 2)
