@@ -8,7 +8,6 @@ from pathlib import Path
 
 from lab import processes
 from lab.single_faults import STEADY_S
-from lab.status import is_paired
 from support import Load, SystemTest
 
 LOAD = {"connections": 200, "rate": 2000, "hw_share": 0.001, "trickle": 20}
@@ -20,7 +19,7 @@ class WarmSpare(SystemTest):
     verifies = False
 
     def start_lab(self, **options):
-        return super().start_lab(fill=True, verify=self.verifies, **{"spares": 1} | options)
+        return super().start_lab(fill=True, verify=self.verifies, **{"spares": 1, "keeper": True} | options)
 
     def load(self, lab):
         return Load(lab, **LOAD)
@@ -36,7 +35,7 @@ class WarmSpare(SystemTest):
         return names(status)[0]
 
     def wait_for_twin(self, lab):
-        return lab.wait_paired(20)
+        return lab.wait_protected(20)
 
     def wait_for_lost_dials(self):
         """Or one could lose its SYN to each of two failovers, and so break the bound on stalls."""
@@ -48,12 +47,10 @@ class WarmSpare(SystemTest):
         with self.load(lab):
             for role in ("backup", "primary"):
                 spare = self.warm_spare(lab)
-                lab.wait_protected(20)
                 time.sleep(0.5)
                 survivor = lab.kill(role)["primary"]
                 self.assertEqual(self.wait_for_twin(lab)["backup"], spare)
                 self.assertEqual(lab.log(survivor).count(WARM_JOIN), 1)
-            lab.restart(20)
             self.wait_for_lost_dials()
             self.assertEqual(lab.kill("primary")["primary"], spare)
             time.sleep(0.5)
@@ -64,7 +61,6 @@ class WarmSpare(SystemTest):
             spare = self.warm_spare(lab)
             survivor = lab.kill("backup")["primary"]
             self.assertEqual(self.wait_for_twin(lab)["backup"], spare)
-            lab.restart(20)
             self.assertEqual(lab.kill("primary")["primary"], spare)
             self.assertIn(WARM_JOIN, lab.log(survivor))
             time.sleep(0.5)
@@ -150,7 +146,7 @@ class VerifiedWarmSpare(WarmSpare):
             return status["machines"].get(status["backup"]) or {}
 
         status = lab.wait_for(
-            "a verdict", lambda now: is_paired(now) and backups(now)["images_verified_total"], 20
+            "a verdict", lambda now: now["protected"] and backups(now)["images_verified_total"], 20
         )
         self.assertEqual(backups(status)["images_differed_total"], 0)
         return status
@@ -161,7 +157,7 @@ class ColdSpare(SystemTest):
 
     def test_a_replica_whose_place_was_taken_keeps_nothing_of_the_image(self):
         cards_kib = 128 << 10
-        lab = self.start_lab(cards=1 << 19, fill=True, spares=1, set=["machine.warm_spare=false"])
+        lab = self.start_lab(cards=1 << 19, fill=True, spares=1, keeper=True, set=["machine.warm_spare=false"])
         backup = lab.status()["backup"]
         pid, _ = processes.family(lab.state().nodes[backup].process)[0]
 
@@ -170,6 +166,6 @@ class ColdSpare(SystemTest):
 
         with_shadow_kib = private_kib()
         lab.fault("pause backup")
-        lab.wait_for("the spare", lambda now: is_paired(now) and now["backup"] != backup, 20)
+        lab.wait_for("the spare", lambda now: now["protected"] and now["backup"] != backup, 20)
         lab.fault("resume")
         lab.wait_for("its memory", lambda _: private_kib() < with_shadow_kib - cards_kib // 2)

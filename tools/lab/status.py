@@ -133,7 +133,8 @@ def lab_status(state):
         status = _fleet_status(pairs, answers)
     else:
         status = _pair_status(state, answers, SERVICE_ADDRESS)
-    status["protected"] &= all(map(_has_its_seats, keepers.values()))
+    if len(state.machines) == 2 or pairs:
+        status["protected"] &= all(map(_has_its_seats, keepers.values()))
     return status | {"client_addresses": CLIENT_ADDRESSES, "mode": state.mode, "machines": answers, "keepers": keepers}
 
 
