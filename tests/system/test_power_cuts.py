@@ -285,6 +285,7 @@ class Upkeep(PowerCutTest):
     def service_each(self, lab, change):
         """Restarts the machines in turn, with `change(machine, settings)` made to each one's file."""
         wait_steady(lab, PROTECTED_WITHIN_S)
+        was_off = lab.status()["storage"]["state"] == "none"
         for machine in "ba":
             running = lab.state().nodes[machine].process
             lab.fault(f"stop {machine}")
@@ -293,7 +294,7 @@ class Upkeep(PowerCutTest):
             change(machine, settings := tomllib.loads(path.read_text()))
             write_toml(path, settings)
             lab.fault("restart")
-            if machine == "b" and settings["storage"]["mode"] == "none":
+            if machine == "b" and (settings["storage"]["mode"] == "none") != was_off:
                 lab.wait_for("the pair", is_as_safe_as_it_gets, PROTECTED_WITHIN_S)
             else:
                 wait_steady(lab, PROTECTED_WITHIN_S)

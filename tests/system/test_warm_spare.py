@@ -37,6 +37,11 @@ class WarmSpare(SystemTest):
     def wait_for_twin(self, lab):
         return lab.wait_protected(20)
 
+    def take_away(self, lab, action, spare):
+        """Returns once the keeper has its seat, if it had one."""
+        lab.fault(f"{action} {spare}")
+        lab.wait_for("three seats", lambda now: now["protected"] and spare not in [it["name"] for it in now["seats"]], 20)
+
     def wait_for_lost_dials(self):
         """Or one could lose its SYN to each of two failovers, and so break the bound on stalls."""
         if not self.verifies:
@@ -78,7 +83,7 @@ class WarmSpare(SystemTest):
         lab = self.start_lab()
         with self.load(lab):
             spare = self.warm_spare(lab)
-            lab.fault(f"pause {spare}")
+            self.take_away(lab, "pause", spare)
             lab.kill("backup")
             lab.restart()
             time.sleep(1)
@@ -98,7 +103,7 @@ class WarmSpare(SystemTest):
                 spare = self.warm_spare(lab)
                 before = lab.status()
                 loser = before[role]
-                lab.fault(f"kill {spare}")
+                self.take_away(lab, "kill", spare)
                 replica = lab.state().nodes[loser].process[0]
                 os.kill(replica, signal.SIGSTOP)
                 give_up_at = time.monotonic() + 5
