@@ -42,7 +42,12 @@ Node::Node(Environment& environment, Settings settings, Time now)
 
 void Node::set_time(Time now, Duration worked) {
   const Duration late = now - std::clamp(due_, std::min(replica_.clocks.now, now), now);
-  replica_.clocks.advance_to(now, replica_.settings.heartbeat * kHeartbeatsInLongestStep,
+  // A keeper or a spare chooses to sleep for longer, and has not stood still meanwhile.
+  const Duration heartbeat = replica_.settings.heartbeat;
+  const Duration slept = std::min(now - late - replica_.clocks.now, kWordEvery);
+  replica_.clocks.advance_to(now,
+                             std::max(heartbeat * kHeartbeatsInLongestStep,
+                                      replica_.session ? Duration{} : slept + heartbeat),
                              guest_is_busy());
   replica_.health.on_round(late, worked, guest_is_busy(),
                            replica_.session && replica_.session->record().backup);

@@ -263,6 +263,7 @@ bool Primary::may_switch_over() const {
   if (!wants_switchover() || !is_in_step()) return false;
   if (owed_batch_) return false;  // no batch may follow the last cut
   if (deploy_.is_under_way()) return false;
+  if (durability_.partners_absence() == DiskHealth::kFailing) return false;  // it could not promise
   // A primary that distrusts the arbiter would ignore the new record, and grant no lease under it.
   if (session_.trust() != ArbiterSession::Trust::kSound) return false;
   const HeartbeatAck& ack = peer_->last_ack();
