@@ -420,7 +420,11 @@ Restoration Node::restore_record(bool confirmed) {
   if (!session || session->record().epoch == 0) return Restoration::kNotNeeded;
   if (session->is_reviving()) return Restoration::kUnderWay;
   const bool is_sound = session->trust() == ArbiterSession::Trust::kSound;
-  if (is_sound && !session->is_stale()) return Restoration::kNotNeeded;
+  // An arbiter may show the very record of a replica that no second seat will ever back.
+  const bool lacks_second = replica_.seats.needs_second() && !replica_.seats.hears_second();
+  const bool is_stuck =
+      session->is_stale() || (lacks_second && (session->swapping() || !session->record().backup));
+  if (is_sound && !is_stuck) return Restoration::kNotNeeded;
   if (!is_sound && session->overrule()) return Restoration::kUnderWay;
   if (!confirmed) return Restoration::kNeedsConfirmation;
   if (!role_->prepare_to_revive()) return Restoration::kNoState;

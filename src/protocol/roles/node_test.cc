@@ -712,66 +712,12 @@ TEST_F(NodeTest, HealthyPairNeedsNoArbiterButALoneReplicaDoes) {
   EXPECT_TRUE(receives_within("Ax", 100ms));
 }
 
-TEST_F(NodeTest, HealthyPairRepairsARolledBackArbiter) {
-  support::ScriptedArbiter earlier = pair.arbiter;
-  pair.run(2s);
-  pair.arbiter = earlier;
-  pair.run(1s);
-  EXPECT_EQ(pair.arbiter.record().restoration, 1U);
-  pair.kill('A');
-  EXPECT_TRUE(serves_within('B', 200ms));
-}
-
-TEST_F(NodeTest, WipedArbiterWaitsForAnOperator) {
-  pair.arbiter = {};
-  pair.run(1s);
-  EXPECT_FALSE(a().status().is_protected);
-  EXPECT_EQ(ask("x"), "x");
-  EXPECT_EQ(a().node().restore_record(false), Restoration::kUnderWay);
-  EXPECT_TRUE(pair.run_until_protected());
-}
-
-// Asks for a second, or until there is an answer.
 Restoration restore(support::ScriptedPair& pair, char name, bool confirmed) {
-  auto answer = Restoration::kAwaitsPartner;
-  pair.run_until(
-      [&] {
-        answer = pair.machine(name).node().restore_record(confirmed);
-        return answer != Restoration::kAwaitsPartner;
-      },
-      1s);
-  return answer;
-}
-
-TEST_F(NodeTest, PrimaryWhoseBackupKnewOfTheWipeIsTheLatest) {
-  b().arbiter_cut = true;
-  pair.arbiter = {};
-  pair.run(1s);
-  EXPECT_EQ(restore(pair, 'B', true), Restoration::kAwaitsPartner);
-  pair.kill('B');
-  pair.run(10s);
-  EXPECT_EQ(restore(pair, 'A', true), Restoration::kUnderWay);
-  ASSERT_TRUE(serves_within('A', 1s));
-  EXPECT_EQ(ask("?"), "A");
-}
-
-TEST_F(NodeTest, BackupMayHaveMissedARestorationAndAnotherWipe) {
-  pair.arbiter = {};
-  pair.run(1s);
-  b().frozen = true;
-  restore(pair, 'A', false);
-  pair.run(5s);
-  ASSERT_EQ(ask("?"), "A");
-  pair.kill('A');
-  pair.arbiter = {};
-  b().control_held = true;
-  b().frozen = false;
-  pair.run(1s);
-  EXPECT_EQ(restore(pair, 'B', false), Restoration::kNeedsConfirmation);
+  return pair.machine(name).node().restore_record(confirmed);
 }
 
 TEST_F(NodeTest, ReplacedPrimaryIsRevivedOnlyIfConfirmedAndReleasesNothingThatItHeld) {
-  a().control_held = a().stream_held = a().arbiter_cut = true;
+  a().control_held = a().stream_held = a().arbiter_cut = a().keeper_cut = true;
   send("?");
   ASSERT_TRUE(receives_within("B", 1s));
   pair.kill('B');
@@ -782,6 +728,8 @@ TEST_F(NodeTest, ReplacedPrimaryIsRevivedOnlyIfConfirmedAndReleasesNothingThatIt
   EXPECT_FALSE(serves_within('A', 1s));
   size_t frames_before = a().frames_out.size();
   EXPECT_EQ(restore(pair, 'A', true), Restoration::kUnderWay);
+  pair.run(100ms);
+  a().keeper_cut = false;
   ASSERT_TRUE(serves_within('A', 1s));
   pair.run(100ms);
   EXPECT_EQ(resets_from(a()), 1U);
@@ -792,7 +740,8 @@ TEST_F(NodeTest, ReplacedPrimaryIsRevivedOnlyIfConfirmedAndReleasesNothingThatIt
 }
 
 TEST_F(NodeTest, PrimaryWhoseRevivalIsUnansweredDoesNotServeWithItsOldBackup) {
-  b().frozen = true;
+  b().frozen = a().keeper_cut = true;
+  pair.run(1s);
   pair.arbiter = {};
   pair.run(1s);
   a().arbiter_cut = true;
@@ -800,9 +749,8 @@ TEST_F(NodeTest, PrimaryWhoseRevivalIsUnansweredDoesNotServeWithItsOldBackup) {
   b().frozen = false;
   EXPECT_FALSE(serves_within('A', 1s));
   a().arbiter_cut = false;
-  pair.run(2s);
-  ASSERT_EQ(restore(pair, 'A', true), Restoration::kUnderWay);
   EXPECT_TRUE(serves_within('A', 1s));
+  EXPECT_EQ(pair.arbiter.record().reason, kRevivedReason);
 }
 
 TEST_F(NodeTest, JoinerWithoutACheckpointIsNeverInTheRecord) {

@@ -320,6 +320,13 @@ bool Seats::counts(const std::string& name) const {
   return found != others_.end() && found->counts;
 }
 
+bool Seats::hears_second() const {
+  return record_ && std::ranges::any_of(record_->seats, [&](const Seat& seat) {
+           const Word* word = table().sitting_in(seat);
+           return word != nullptr && word->stance.may_vote();
+         });
+}
+
 bool Seats::epoch_is_spoilt() const {
   return (spoilt_since_ && clocks_.awake > *spoilt_since_ + 2 * kClaimantsTurn) ||
          (cold_since_ && clocks_.awake > *cold_since_ + kSeatsAreHeardWithin);

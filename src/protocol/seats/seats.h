@@ -90,6 +90,7 @@ class Seats {
   Time backed_at() const;
   const std::vector<OtherSeat>& others() const { return others_; }
   bool counts(const std::string& name) const;
+  bool hears_second() const;  // that could vote
   // All three seats are taken, heard and able to vote.
   bool is_complete() const { return is_complete_; }
   bool has_promised_later() const { return record_ && own_.stance.promised.is_beyond(stamp_); }

@@ -1,0 +1,261 @@
+// What clients see when the arbiter forgets. It may do so at any moment, and nothing shows it.
+#include <gmock/gmock.h>
+
+#include "support/pair_fixture.h"
+
+namespace abreast::replica {
+namespace {
+
+using support::ScriptedArbiter;
+using testing::HasSubstr;
+
+// The arbiter is either wiped, or put back to the moment at which the test began.
+class LostRecordTest : public support::PairFixture, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    PairFixture::SetUp();
+    if (GetParam()) snapshot_ = pair.arbiter;
+  }
+  void forget() { pair.arbiter = snapshot_; }
+  support::ScriptedEnvironment& keeper() { return pair.machine('C'); }
+  static void isolate(support::ScriptedEnvironment& machine, bool is_cut = true) {
+    machine.control_held = machine.stream_held = machine.keeper_cut = machine.arbiter_cut = is_cut;
+  }
+  // The other answers a client, of which `stale` knows nothing.
+  void leave_behind(char stale) {
+    pair.machine(stale).frozen = true;
+    isolate(pair.machine(stale));
+    pair.machine(stale == 'A' ? 'B' : 'A').control_held = true;
+    send("?");
+    ASSERT_TRUE(receives_within(stale == 'A' ? "B" : "A", 2s));
+  }
+  // Not even by ARP.
+  bool speaks_within(char name, Duration limit) {
+    const size_t before = pair.machine(name).frames_out.size();
+    return pair.run_until([&] { return pair.machine(name).frames_out.size() > before; }, limit);
+  }
+
+ private:
+  ScriptedArbiter snapshot_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, LostRecordTest, testing::Bool(),
+                         [](const auto& each) { return each.param ? "RolledBack" : "Wiped"; });
+
+TEST_P(LostRecordTest, PairPutsItsRecordBackAndNoClientNotices) {
+  ASSERT_EQ(a().node().request_switchover(), std::nullopt);
+  ASSERT_TRUE(pair.run_until([&] { return b().status().role == "primary"; }));
+  ASSERT_TRUE(pair.run_until_protected());
+  const Record latest = pair.arbiter.record();
+  forget();
+  EXPECT_EQ(ask("?"), "B");
+  pair.run(300ms);
+  EXPECT_EQ(pair.arbiter.text, encode_record(latest));
+  EXPECT_TRUE(a().status().is_protected && b().status().is_protected);
+}
+
+TEST_P(LostRecordTest, BackupTakesOverThoughTheRecordWasLostAsItsPrimaryDied) {
+  pair.kill('A');
+  forget();
+  send("?");
+  EXPECT_TRUE(receives_within("B", 300ms));
+}
+
+TEST_P(LostRecordTest, PrimaryGoesOnThoughTheRecordWasLostAsItsBackupDied) {
+  pair.kill('B');
+  forget();
+  send("?");
+  EXPECT_TRUE(receives_within("A", 300ms));
+}
+
+TEST_P(LostRecordTest, LonePrimaryPutsItsRecordBackWithItsKeepersWord) {
+  leave_behind('B');
+  const Record latest = pair.arbiter.record();
+  forget();
+  pair.run(300ms);
+  EXPECT_EQ(pair.arbiter.text, encode_record(latest));
+  EXPECT_EQ(ask("x"), "x");
+}
+
+TEST_P(LostRecordTest, ButNotWithoutThat) {
+  leave_behind('B');
+  a().keeper_cut = true;
+  pair.run(1s);
+  forget();
+  const std::optional<std::string> forgotten = pair.arbiter.text;
+  EXPECT_FALSE(speaks_within('A', 2s));
+  EXPECT_EQ(pair.arbiter.text, forgotten);
+  EXPECT_EQ(a().node().restore_record(false), Restoration::kNeedsConfirmation);
+  a().keeper_cut = false;
+  EXPECT_EQ(ask("x"), "x");
+}
+
+TEST_P(LostRecordTest, StaleBackupThatReachesOnlyTheArbiterStaysSilent) {  // bug 83
+  leave_behind('B');
+  pair.kill('A');
+  forget();
+  b().frozen = b().arbiter_cut = false;
+  pair.run(200ms);
+  EXPECT_FALSE(speaks_within('B', 10s));
+}
+
+TEST_P(LostRecordTest, StalePrimaryThatReachesOnlyTheArbiterStaysSilent) {
+  leave_behind('A');
+  pair.kill('B');
+  forget();
+  a().frozen = a().arbiter_cut = false;
+  EXPECT_FALSE(speaks_within('A', 10s));
+}
+
+TEST_P(LostRecordTest, StaleReplicaLearnsFromTheKeeperWhatTheArbiterHasForgotten) {
+  leave_behind('B');
+  pair.kill('A');
+  forget();
+  b().frozen = false;
+  isolate(b(), false);
+  pair.run(200ms);
+  EXPECT_FALSE(speaks_within('B', 10s));
+  EXPECT_EQ(b().status().record.value().primary.name, "A");
+}
+
+TEST_P(LostRecordTest, NorDoesItServeBesideAKeeperThatHasLostItsDiskToo) {  // bugs 960 and 1170
+  leave_behind('B');
+  pair.kill('A');
+  pair.kill('C');
+  forget();
+  pair.restart('C');
+  b().frozen = false;
+  isolate(b(), false);
+  pair.run(200ms);
+  EXPECT_FALSE(speaks_within('B', 10s));
+}
+
+TEST_P(LostRecordTest, NorBesideMachinesThatHaveKeptOnlyTheLaterRecord) {
+  leave_behind('B');
+  pair.restart('A');
+  pair.restart('C');
+  forget();
+  b().frozen = false;
+  isolate(b(), false);
+  pair.run(200ms);
+  EXPECT_FALSE(speaks_within('B', 10s));
+}
+
+TEST_P(LostRecordTest, StaleReplicaWithAnArbiterOfItsOwnJoinsTheLivingOne) {
+  const ScriptedArbiter copy = GetParam() ? pair.arbiter : ScriptedArbiter{};
+  leave_behind('A');
+  a().stray_arbiter = copy;
+  a().frozen = a().arbiter_cut = false;
+  EXPECT_FALSE(speaks_within('A', 3s));
+  EXPECT_EQ(ask("x"), "x");
+  a().stray_arbiter.reset();
+  isolate(a(), false);
+  isolate(b(), false);
+  EXPECT_TRUE(pair.run_until_protected());
+  EXPECT_EQ(ask("?"), "B");
+}
+
+TEST_P(LostRecordTest, SwitchoverThatMeetsTheLossKeepsItsConnections) {
+  ASSERT_EQ(a().node().request_switchover(), std::nullopt);
+  ASSERT_TRUE(
+      pair.run_until([&] { return a().node().switchover().state() == Switchover::State::kPaused; }));
+  forget();
+  ASSERT_TRUE(pair.run_until([&] { return b().status().role == "primary"; }));
+  ASSERT_TRUE(pair.run_until_protected());
+  EXPECT_EQ(ask("?"), "B");
+}
+
+TEST_P(LostRecordTest, PairRepairsItWhileItsBackupIsLeaving) {
+  forget();
+  b().node().leave();
+  EXPECT_TRUE(pair.run_until([&] { return b().node().may_end(); }));
+  EXPECT_EQ(ask("?"), "A");
+}
+
+TEST_P(LostRecordTest, StaleReplicaIsRevivedOnlyOnAnOperatorsWord) {
+  leave_behind('B');
+  pair.kill('A');
+  pair.kill('C');
+  forget();
+  pair.restart('C');
+  b().frozen = false;
+  isolate(b(), false);
+  pair.run(2s);
+  EXPECT_EQ(b().node().restore_record(false), Restoration::kNeedsConfirmation);
+  EXPECT_EQ(b().node().restore_record(true), Restoration::kUnderWay);
+  ASSERT_TRUE(serves_within('B', 1s));
+  EXPECT_EQ(pair.arbiter.record().reason, kRevivedReason);
+  EXPECT_EQ(pair.ask(pair.connect(), "?"), "B");
+}
+
+class OtherHistoryTest : public support::PairFixture {
+ protected:
+  Record fresh_start() {
+    Record record{.lineage = 78, .epoch = 1, .primary = {"D", "D", 9}};
+    record.end(pair.arbiter.record());
+    return record;
+  }
+};
+
+TEST_F(OtherHistoryTest, PairThatWasStartedAfreshWithoutFallsSilentAndKeepsItsState) {
+  pair.arbiter.write(fresh_start());
+  pair.run(1s);
+  EXPECT_EQ(ask("x"), "");
+  EXPECT_EQ(a().guests_started + b().guests_started, 2);
+  EXPECT_EQ(pair.arbiter.record().lineage, 78U);
+  EXPECT_THAT(a().status().note, HasSubstr("has gone on at D"));
+  EXPECT_EQ(a().node().restore_record(false), Restoration::kNeedsConfirmation);
+  a().node().leave();
+  EXPECT_TRUE(a().node().may_end());
+}
+
+TEST_F(OtherHistoryTest, NorDoesItGoOnOnceTheArbiterHasForgottenThat) {
+  const ScriptedArbiter snapshot = pair.arbiter;
+  pair.arbiter.write(fresh_start());
+  pair.run(1s);
+  pair.arbiter = snapshot;
+  pair.run(1s);
+  EXPECT_EQ(ask("x"), "");
+  a().node().leave();
+  EXPECT_FALSE(a().node().may_end()) << "it may have the last state";
+}
+
+TEST_F(OtherHistoryTest, RecordOfAStrangerIsReplacedOnlyOnAnOperatorsWordAndNothingIsLost) {
+  pair.arbiter.write({.lineage = 5, .epoch = 1, .primary = {"D", "D", 9}});
+  pair.run(1s);
+  send("x");
+  EXPECT_FALSE(receives_within("x", 1s));
+  EXPECT_EQ(a().node().restore_record(false), Restoration::kUnderWay);
+  EXPECT_TRUE(pair.run_until_protected());
+  EXPECT_TRUE(receives_within("x", 1s));
+}
+
+TEST_F(OtherHistoryTest, PairOutlivesASnapshotOfItsMachinesPast) {
+  pair.arbiter.write({.lineage = 5, .epoch = 9, .primary = {"A", "A", 9}, .backup = {{"B", "B", 9}}});
+  pair.run(1s);
+  EXPECT_EQ(pair.arbiter.record().lineage, 77U);
+  EXPECT_TRUE(pair.run_until_protected());
+  EXPECT_EQ(ask("x"), "x");
+}
+
+TEST(LostRecord, MachineThatWasPassedOverDoesNotStartEmptyAfterARollback) {
+  support::ScriptedPair pair;
+  const ScriptedArbiter snapshot = pair.arbiter;
+  pair.machine('A').permits = {{77}};
+  pair.machine('A').frozen = true;
+  Record second{.lineage = 78, .primary = {"B", "B"}};
+  second.end(pair.arbiter.record());
+  pair.arbiter.write(second);
+  ASSERT_TRUE(pair.run_until([&] { return pair.machine('B').status().serving; }));
+  pair.machine('B').arbiter_cut = true;
+  pair.arbiter = snapshot;
+  pair.machine('A').frozen = false;
+  pair.run(2s);
+  EXPECT_TRUE(pair.machine('A').frames_out.empty());
+  pair.machine('B').arbiter_cut = false;
+  EXPECT_TRUE(pair.run_until_protected());
+  EXPECT_EQ(pair.arbiter.record().primary.name, "B");
+}
+
+}  // namespace
+}  // namespace abreast::replica
