@@ -50,9 +50,17 @@ Memory memory_by_hearing(const Table& table) {
   const auto has_heard = [&](const std::string& name) {
     return name == table.own.name || table.acquaintances.named(name) != nullptr;
   };
-  if (!has_heard(record.primary.name) || (record.backup && !has_heard(record.backup->name)))
-    return Memory::kInDoubt;
-  return std::ranges::all_of(record.seats, has_heard, &Seat::name) ? Memory::kSure : Memory::kCold;
+  if (std::ranges::all_of(record.seats, has_heard, &Seat::name) && has_heard(record.primary.name))
+    return Memory::kSure;
+  // A primary that has lived on knows all that its keeper could tell.
+  const Acquaintance* primary = table.acquaintances.named(record.primary.name);
+  const bool has_lived_on = primary != nullptr && primary->word->stance.place == Place::kPrimary;
+  const bool has_heard_holders =
+      has_heard(record.primary.name) && (!record.backup || has_heard(record.backup->name)) &&
+      std::ranges::all_of(record.seats, [&](const Seat& seat) {
+        return !seat.keeps || has_lived_on || has_heard(seat.name);
+      });
+  return has_heard_holders ? Memory::kCold : Memory::kInDoubt;
 }
 
 uint64_t first_free_epoch(const Table& table, uint64_t claimant) {

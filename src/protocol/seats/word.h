@@ -46,7 +46,7 @@ enum class Place : uint8_t { kNone, kStandby, kJoiner, kBackup, kPrimary };
 // A seat can't tell whether its disk has been put back, and so with it the promises.
 enum class Memory : uint8_t {
   kInDoubt,
-  // Since its start it has heard the record's replicas. It may vote, since the arbiter lets only one
+  // Since its start it has heard the record's holders. It may vote, since the arbiter lets only one
   // claim follow a record. But until one has, a claim that it has forgotten still could.
   kCold,
   kSure,  // it has heard both other seats, been seated, or seen an epoch begin on its promise
