@@ -121,7 +121,7 @@ class ScriptedEnvironment : public replica::Environment {
   Duration distance() const override { return link_distance; }
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
   uint64_t control_acknowledged() override { return acknowledged_; }
-  void start_sending_image(uint64_t /*epoch*/) override {}
+  void start_sending_image(uint64_t /*epoch*/) override { image_events_.clear(); }
   void throttle_resync(checkpoint::Throttle /*throttle*/) override {}
   void prepare_cut() override { image_events_.push_back(replica::ImageEvent::kReadyToCut); }
   void capture_image(uint64_t checkpoint) override;

@@ -221,6 +221,7 @@ TEST_F(SeatsTest, DamagedSeatBeginsAgain) {
 
 TEST_F(SeatsTest, ReplicaGoesOnWithoutAVoteOnlyIfBothOthersAreHeardToBeEmpty) {
   all.kill('B');
+  all.run(300ms);
   all.start('C');
   EXPECT_EQ(all.claim('A', kGuestOfEpoch1), Claim::kAsking);
   all.start('B');
