@@ -456,7 +456,7 @@ void Faults::play_operator() {
   Host* host = world_.oracle->primary();
   if (host == nullptr) host = world_.oracle->partner();
   if (host == nullptr && !world_.scenario.settings.stores) return;
-  if (host != nullptr) host->restore_record(true);
+  if (host != nullptr && host->status().record_lost) host->restore_record(true);
   // One that was left behind can't tell that it was, and keeps its state until it is restarted.
   for (const auto& other : world_.hosts) {
     bool asks_for_help = other->status().record_lost;

@@ -52,7 +52,8 @@ void ScriptedSeats::step() {
     one->sync();
     for (const Buffer& word : std::exchange(one->words_in, {})) one->seats.on_message(word);
     if (one->seats.is_due()) one->seats.advance(one->standing);
-    if (one->seats.wanted_seats() && one->seats.record() == record) {
+    if (one->seats.wanted_seats() && one->seats.record() == record &&
+        one->seats.claim() <= Seats::Claim::kAsking) {
       ++record.revision;
       record.seats = *one->seats.wanted_seats();
       one->seats.learn(record);

@@ -26,8 +26,8 @@ class LostRecordTest : public support::PairFixture, public testing::WithParamInt
     pair.machine(stale).frozen = true;
     isolate(pair.machine(stale));
     pair.machine(stale == 'A' ? 'B' : 'A').control_held = true;
-    send("?");
-    ASSERT_TRUE(receives_within(stale == 'A' ? "B" : "A", 2s));
+    ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
+    ASSERT_EQ(ask("?"), stale == 'A' ? "B" : "A");
   }
   // Not even by ARP.
   bool speaks_within(char name, Duration limit) {
@@ -57,8 +57,8 @@ TEST_P(LostRecordTest, PairPutsItsRecordBackAndNoClientNotices) {
 TEST_P(LostRecordTest, BackupTakesOverThoughTheRecordWasLostAsItsPrimaryDied) {
   pair.kill('A');
   forget();
-  send("?");
-  EXPECT_TRUE(receives_within("B", 300ms));
+  EXPECT_TRUE(serves_within('B', 200ms));
+  EXPECT_EQ(ask("?"), "B");
 }
 
 TEST_P(LostRecordTest, PrimaryGoesOnThoughTheRecordWasLostAsItsBackupDied) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/seats/voting.h"
+
 namespace abreast::replica {
 namespace {
 
@@ -341,6 +343,7 @@ std::optional<std::string> Recovery::silent_holder() const {
 
 std::optional<std::string> Recovery::lack_of_second() const {
   const Table table = seats_.table();
+  if (!needs_vote(table)) return std::nullopt;
   std::vector<std::string> names;
   for (const Seat& seat : record_.value().seats) {
     if (table.is_own(seat)) continue;
@@ -350,7 +353,6 @@ std::optional<std::string> Recovery::lack_of_second() const {
       return std::nullopt;
     names.push_back(seat.name);
   }
-  if (names.empty()) return std::nullopt;
   return fmt::format(
       "The service is down. It takes the word of {}, with its disk, that nothing is later than what "
       "this machine has. Failing that, `abreast restore-record --revive` serves without it.",

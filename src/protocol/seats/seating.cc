@@ -92,8 +92,10 @@ bool keeps(const Table& table, const Seat& seat) {
   };
   if (table.is_own(seat) || std::ranges::any_of(table.record.seats, ends_later)) return false;
   if (!table.record.backup) return seat.keeps || end.epoch == table.record.epoch;
-  if (table.sitting_in(seat) == nullptr) return seat.keeps && !table.pair_holds(end);
-  return end != store::Position{};
+  const Acquaintance* one = table.acquaintances.with_id(seat.id);
+  if (one == nullptr || table.acquaintances.heard(*one) == nullptr)
+    return seat.keeps && !table.pair_holds(end);
+  return end != store::Position{} && (seat.keeps || !table.pair_holds(end));
 }
 
 std::optional<std::vector<Seat>> brought_up_to_date(const Table& table) {

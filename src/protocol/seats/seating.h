@@ -10,8 +10,6 @@
 
 namespace abreast::replica {
 
-inline constexpr size_t kSeats = 3;
-
 // For the primary: what the record's seats should be, if that differs.
 std::optional<std::vector<Seat>> wanted_seats(const Table& table);
 // For a machine that the record lists: the floor with which it may take its seat, if it may.

@@ -230,7 +230,7 @@ void Seats::begin_claim(const store::Position& state, Authority authority) {
 
 void Seats::claim_revival(uint64_t restoration) {
   begin_claim({}, Authority::kRevival);
-  own_.stance.claim.restoration = std::max(restoration, own_.stance.promised.restoration + 1);
+  own_.stance.claim.restoration = restoration;
 }
 
 void Seats::drop_claim() {
@@ -238,14 +238,6 @@ void Seats::drop_claim() {
   own_.stance.claim = {};
   own_.stance.claimed_state = {};
   has_news_ = true;
-}
-
-// A record with no seats is a new service's, an operator's, or of a release that had none. Seats
-// that are all vacant have lost whatever they held, and only a replica's guest is sure to have it.
-bool Seats::needs_vote() const {
-  if (authority_ != Authority::kSeats || record_.value().seats.empty()) return false;
-  return !own_.stance.may_vote() || !table().all_others_are_vacant() ||
-         (record_->seats.size() > 1 && !own_.stance.is_replica());
 }
 
 void Seats::pursue_claim() {
@@ -257,20 +249,20 @@ void Seats::pursue_claim() {
     stance.claim.epoch = std::max(stance.claim.epoch, is_used ? stance.promised.epoch + 1 : first);
     const Word* voter = stance.may_vote() ? find_voter(table()) : nullptr;
     voters_seat_ = voter != nullptr ? voter->stance.seat_id : 0;
-    if (voter != nullptr || !needs_vote()) claim_ = Claim::kPromising;
+    if (voter != nullptr || authority_ != Authority::kSeats || !needs_vote(table())) claim_ = Claim::kPromising;
   }
   if (claim_ != Claim::kAsking && claim_ != Claim::kPromising) return;
-  if (authority_ != Authority::kRevival && is_proven_stale(table())) {
+  // A revival is bound by no promise, and makes none: it may come to nothing. It needs only a seat.
+  const bool revives = authority_ == Authority::kRevival;
+  if (claim_ == Claim::kPromising && (revives ? !holds_oath() : stance.promised != stance.claim))
+    swear(revives ? Ballot{} : stance.claim);
+  // Its own tail may grow until the promise is synced.
+  if (!revives && is_proven_stale(table())) {
     drop_claim();
     claim_ = Claim::kStale;
-    return;
-  }
-  if (claim_ != Claim::kPromising) return;
-  if (stance.promised != stance.claim) swear(stance.claim);
-  // Until then its own tail may have grown.
-  if (stance.synced_promise == stance.claim &&
-      (authority_ == Authority::kRevival || !is_proven_stale(table())))
+  } else if (claim_ == Claim::kPromising && !awaits_disk()) {
     claim_ = Claim::kWon;
+  }
 }
 
 Record Seats::claimed(Record next) const {

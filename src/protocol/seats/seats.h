@@ -125,7 +125,6 @@ class Seats {
   void vote();
   void begin_claim(const store::Position& state, Authority authority);
   void pursue_claim();
-  bool needs_vote() const;
   void survey();
   void free_tail();
 

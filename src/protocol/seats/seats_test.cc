@@ -226,7 +226,8 @@ TEST_F(SeatsTest, ReplicaGoesOnWithoutAVoteOnlyIfBothOthersAreHeardToBeEmpty) {
   EXPECT_EQ(all.claim('A', kGuestOfEpoch1), Claim::kAsking);
   all.start('B');
   all.run(100ms);
-  ASSERT_EQ(all['A'].seats.claim(), Claim::kNone) << "it has seated one of them";
+  ASSERT_EQ(all['A'].seats.claim(), Claim::kWon);
+  all.take_over('A');
   all.run(300ms);
   EXPECT_TRUE(all['A'].seats.is_complete());
 }

@@ -6,6 +6,8 @@
 
 namespace abreast::replica {
 
+inline constexpr size_t kSeats = 3;
+
 struct Table {
   bool is_own(const Seat& seat) const { return seat.id == own.stance.seat_id; }
   bool lists(uint64_t seat_id) const;

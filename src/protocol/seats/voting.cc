@@ -93,6 +93,15 @@ bool may_vote_for(const Table& table, const Acquaintance& claimant, Duration cla
   return !is_claiming || outranks(*word, table.own);
 }
 
+// A record with no seats is a new service's, an operator's, or of a release that had none. Vacant
+// seats have lost whatever they held. This machine has all of that if it is a living replica, or if
+// there was no third seat to clear a commit without it.
+bool needs_vote(const Table& table) {
+  const size_t seats = table.record.seats.size();
+  const bool has_all = table.own.stance.is_replica() || seats < kSeats;
+  return seats > 0 && !(has_all && table.own.stance.may_vote() && table.all_others_are_vacant());
+}
+
 const Word* find_voter(const Table& table) {
   const Stance& ours = table.own.stance;
   for (const Seat& seat : table.record.seats) {

@@ -24,7 +24,8 @@ uint64_t first_free_epoch(const Table& table, uint64_t claimant);
 // `promise_age` is the time since this seat last promised an epoch.
 bool may_vote_for(const Table& table, const Acquaintance& claimant, Duration claim_age,
                   Duration promise_age);
-// These two are of this machine's own claim.
+// These three are of this machine's own claim.
+bool needs_vote(const Table& table);
 const Word* find_voter(const Table& table);  // or null
 bool is_proven_stale(const Table& table);
 
