@@ -53,7 +53,7 @@ class Oracle {
   // The new primary's last stamp has waited in the queues for that long.
   void on_takeover_behind(Duration queues) { queued_stamps_ += queues; }
   void on_protected() {
-    backup_knows_its_place_ = true;
+    backup_knows_its_place_ = was_protected_ = true;
     holders_.on_protected();
   }
   // It `restores` if it counts more restorations than what it overwrote, if anything.
@@ -92,6 +92,8 @@ class Oracle {
   // Both say that they are.
   bool is_protected() const;
   void note_window_shift(wire::Incarnation name, uint8_t shift) { window_shifts_[name] = shift; }
+  // Before that it has said nothing, and may take an operator to start again.
+  bool has_begun() const { return was_protected_ || has_released_after(0); }
   // The service must come back with no operator.
   bool can_recover() const;
   // For when no inquiry is possible: the ledger of the last replica to speak.
@@ -143,6 +145,7 @@ class Oracle {
   replica::Secret secret_{};
   replica::Record record_;
   bool backup_knows_its_place_ = false;
+  bool was_protected_ = false;
   std::vector<LedgerEntry> last_ledger_;
   uint64_t switchovers_ = 0;
   uint64_t revived_in_epoch_ = 0;

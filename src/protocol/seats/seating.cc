@@ -42,7 +42,8 @@ std::optional<size_t> place_for(const Table& table, const Word& newcomer) {
   for (size_t index = 0; index < seats.size(); ++index) {
     const Seat& seat = seats[index];
     if (seat.name == newcomer.name || seat.address == newcomer.address) {
-      const bool is_taken = table.is_own(seat) || table.in_step(table.acquaintances.with_id(seat.id));
+      const bool is_taken =
+          table.is_own(seat) || table.in_step(table.acquaintances.with_id(seat.id));
       return is_taken ? std::nullopt : std::optional(index);
     }
     if (!table.is_own(seat) && !is_backup(table.record, seat.name) &&
@@ -79,8 +80,8 @@ std::optional<std::vector<Seat>> with_newcomer(const Table& table, const Word& w
   return seats;
 }
 
-// A tail that ends later has all that an earlier one has. One that is silent beside a pair which has
-// overtaken it must not hold up a cold start.
+// A tail that ends later has all that an earlier one has. One that is silent beside a pair which
+// has overtaken it must not hold up a cold start.
 bool keeps(const Table& table, const Seat& seat) {
   const auto end_of = [&](const Seat& some) {
     const Acquaintance* one = table.acquaintances.with_id(some.id);
@@ -95,7 +96,7 @@ bool keeps(const Table& table, const Seat& seat) {
   const Acquaintance* one = table.acquaintances.with_id(seat.id);
   if (one == nullptr || table.acquaintances.heard(*one) == nullptr)
     return seat.keeps && !table.pair_holds(end);
-  return end != store::Position{} && (seat.keeps || !table.pair_holds(end));
+  return end != store::Position{};
 }
 
 std::optional<std::vector<Seat>> brought_up_to_date(const Table& table) {
@@ -128,7 +129,6 @@ std::optional<store::Position> floor_for_newcomer(const Table& table) {
   if (own == seats.end()) return std::nullopt;
   const Word* primary = table.holder_of(Place::kPrimary);
   store::Position floor = table.own.stock.floor;
-  const store::Position epoch_began{table.record.restoration, table.record.epoch, 0};
   bool has_consent = false;
   for (const Seat& seat : seats) {
     if (&seat == &*own) continue;
@@ -140,9 +140,8 @@ std::optional<store::Position> floor_for_newcomer(const Table& table) {
       continue;
     }
     has_consent = true;
-    // Only a living primary that has cleared a commit itself knows what was cleared last.
-    const bool floor_is_current = primary != nullptr && primary->stock.floor >= epoch_began;
-    if (!floor_is_current && word != primary) floor = std::max(floor, word->stock.last_commit());
+    // Only the primary's living process knows what was cleared last.
+    if (primary == nullptr) floor = std::max(floor, word->stock.last_commit());
   }
   return has_consent ? std::optional(floor) : std::nullopt;
 }

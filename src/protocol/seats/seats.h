@@ -70,7 +70,7 @@ class Seats {
   bool take_gone_back() { return std::exchange(has_gone_back_, false); }
 
   // To go on from `state`, in an epoch after the record's. It lapses with the record.
-  void claim(const store::Position& state) { begin_claim(state, Authority::kSeats); }
+  void claim(const store::Position& state) { begin_claim(state, Authority::kVote); }
   // The same on an operator's word. No vote is needed, and the other seats are given up.
   void claim_alone(const store::Position& state) { begin_claim(state, Authority::kOperator); }
   // And the state may be stale. The claim is of that restoration.
@@ -112,7 +112,7 @@ class Seats {
   const Word& own_word() const { return own_; }
 
  private:
-  enum class Authority { kSeats, kOperator, kRevival };
+  enum class Authority { kVote, kOperator, kRevival };
 
   bool awaits_disk() const { return !is_open_ || oath_text_ != synced_text_; }
   bool holds_oath() const;
@@ -159,7 +159,7 @@ class Seats {
   Time promised_at_{};  // by the awake clock
 
   Claim claim_ = Claim::kNone;
-  Authority authority_ = Authority::kSeats;
+  Authority authority_ = Authority::kVote;
   uint64_t voters_seat_ = 0;
 
   // These are made by survey().
