@@ -129,6 +129,7 @@ std::optional<store::Position> floor_for_newcomer(const Table& table) {
   if (own == seats.end()) return std::nullopt;
   const Word* primary = table.holder_of(Place::kPrimary);
   store::Position floor = table.own.stock.floor;
+  const store::Position epoch_began{table.record.restoration, table.record.epoch, 0};
   bool has_consent = false;
   for (const Seat& seat : seats) {
     if (&seat == &*own) continue;
@@ -140,8 +141,9 @@ std::optional<store::Position> floor_for_newcomer(const Table& table) {
       continue;
     }
     has_consent = true;
-    // Only the primary's living process knows what was cleared last.
-    if (primary == nullptr) floor = std::max(floor, word->stock.last_commit());
+    // Only a living primary that has cleared a commit itself knows what was cleared last.
+    const bool floor_is_current = primary != nullptr && primary->stock.floor >= epoch_began;
+    if (!floor_is_current && word != primary) floor = std::max(floor, word->stock.last_commit());
   }
   return has_consent ? std::optional(floor) : std::nullopt;
 }

@@ -46,8 +46,8 @@ enum class Place : uint8_t { kNone, kStandby, kJoiner, kBackup, kPrimary };
 // A seat can't tell whether its disk has been put back, and so with it the promises.
 enum class Memory : uint8_t {
   kInDoubt,
-  // Since its start it has heard the record's holders. It may vote, since the arbiter lets only one
-  // claim follow a record. But until one has, a claim that it has forgotten still could.
+  // Since its start it has heard the record's holders. It may vote, since the arbiter lets only
+  // one claim follow a record. But until one has, a claim that it has forgotten still could.
   kCold,
   kSure,  // it has heard both other seats, been seated, or seen an epoch begin on its promise
 };
@@ -79,7 +79,8 @@ struct Stance {
   uint8_t claim_has_vote = 0;
   uint8_t stores = 0;
   uint8_t is_leaving = 0;
-  std::array<uint8_t, 6> unused{};
+  uint8_t hears_replica = 0;  // of its record, that is well
+  std::array<uint8_t, 5> unused{};
 };
 
 // What it holds. A position of zeros is nothing.
