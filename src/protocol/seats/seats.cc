@@ -232,7 +232,7 @@ void Seats::begin_claim(const store::Position& state, Authority authority) {
 
 void Seats::claim_revival(uint64_t restoration) {
   begin_claim({}, Authority::kRevival);
-  own_.stance.claim.restoration = std::max(restoration, own_.stance.promised.restoration + 1);
+  own_.stance.claim.restoration = restoration;
 }
 
 void Seats::drop_claim() {
@@ -240,14 +240,6 @@ void Seats::drop_claim() {
   own_.stance.claim = {};
   own_.stance.claimed_state = {};
   has_news_ = true;
-}
-
-// A record with no seats is a new service's, an operator's, or of a release that had none. Seats
-// that are all vacant have lost whatever they held, and only a replica's guest is sure to have it.
-bool Seats::needs_vote() const {
-  if (authority_ != Authority::kSeats || record_.value().seats.empty()) return false;
-  return !own_.stance.may_vote() || !table().all_others_are_vacant() ||
-         (record_->seats.size() > 1 && !own_.stance.is_replica());
 }
 
 void Seats::pursue_claim() {
@@ -259,20 +251,20 @@ void Seats::pursue_claim() {
     stance.claim.epoch = std::max(stance.claim.epoch, is_used ? stance.promised.epoch + 1 : first);
     const Word* voter = stance.may_vote() ? find_voter(table()) : nullptr;
     voters_seat_ = voter != nullptr ? voter->stance.seat_id : 0;
-    if (voter != nullptr || !needs_vote()) claim_ = Claim::kPromising;
+    if (voter != nullptr || authority_ != Authority::kVote || !needs_vote(table())) claim_ = Claim::kPromising;
   }
   if (claim_ != Claim::kAsking && claim_ != Claim::kPromising) return;
-  if (authority_ != Authority::kRevival && is_proven_stale(table())) {
+  // A revival is bound by no promise, and makes none: it may come to nothing. It needs only a seat.
+  const bool revives = authority_ == Authority::kRevival;
+  if (claim_ == Claim::kPromising && (revives ? !holds_oath() : stance.promised != stance.claim))
+    swear(revives ? Ballot{} : stance.claim);
+  // Its own tail may grow until the promise is synced.
+  if (!revives && is_proven_stale(table())) {
     drop_claim();
     claim_ = Claim::kStale;
-    return;
-  }
-  if (claim_ != Claim::kPromising) return;
-  if (stance.promised != stance.claim) swear(stance.claim);
-  // Until then its own tail may have grown.
-  if (stance.synced_promise == stance.claim &&
-      (authority_ == Authority::kRevival || !is_proven_stale(table())))
+  } else if (claim_ == Claim::kPromising && !awaits_disk()) {
     claim_ = Claim::kWon;
+  }
 }
 
 Record Seats::claimed(Record next) const {
@@ -284,10 +276,10 @@ Record Seats::claimed(Record next) const {
   if (!next.backup) {
     for (Seat& seat : next.seats) seat.keeps = seat.id == voters_seat_;
   }
-  if (authority_ != Authority::kSeats || next.seats.empty())
+  if (authority_ != Authority::kVote || next.seats.empty())
     next.seats = {{own_.name, own_.address, own_.stance.seat_id}};
   next.serves_alone = authority_ == Authority::kOperator ||
-                      (authority_ == Authority::kSeats && record_->serves_alone);
+                      (authority_ == Authority::kVote && record_->serves_alone);
   return with_disks(std::move(next));
 }
 
@@ -321,6 +313,13 @@ Time Seats::backed_at() const { return has_promised_later() ? Time::min() : back
 bool Seats::counts(const std::string& name) const {
   const auto found = std::ranges::find(others_, name, &OtherSeat::name);
   return found != others_.end() && found->counts;
+}
+
+bool Seats::hears_second() const {
+  return record_ && std::ranges::any_of(record_->seats, [&](const Seat& seat) {
+           const Word* word = table().sitting_in(seat);
+           return word != nullptr && word->stance.may_vote();
+         });
 }
 
 bool Seats::epoch_is_spoilt() const {
