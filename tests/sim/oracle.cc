@@ -84,8 +84,9 @@ Host* Oracle::holder(const replica::Member& member) const {
 // A founder that has yet to be protected may have the only state.
 bool Oracle::can_recover() const {
   const auto lives = [](const Host* host) { return host != nullptr && !host->is_spare(); };
-  return lives(primary()) || (lives(backup()) && holders_.machines_robbed() <= 1) ||
-         (holders_.machines_robbed() <= 1 && has_begun());
+  // Until all three seats are taken, one that is lost leaves no majority.
+  const bool has_majority = holders_.machines_robbed() <= (was_protected_ ? 1 : 0);
+  return lives(primary()) || (has_majority && (lives(backup()) || has_begun()));
 }
 
 bool Oracle::is_protected() const {

@@ -57,7 +57,8 @@ void Durability::on_partner_gone() {
 
 void Durability::lead(const Situation& situation) {
   const Record& record = situation.record;
-  term_ = record.term();
+  // A partner would take a batch of an earlier epoch for a commit of this one.
+  if (std::exchange(term_, record.term()) != record.term()) cleared_with_keeper_ = 0;
   is_paired_ = situation.is_paired;
   if (situation.has_joiner) joiner_expected_at_ = clocks_.awake;
   wants_keeper(situation) ? keeper_.advance(record, situation.seats, situation.last_cut)
@@ -75,7 +76,8 @@ void Durability::lead(const Situation& situation) {
   const uint64_t own = held_by(disk_.saved(), UINT64_MAX);
   const uint64_t kept = is_alone_ ? UINT64_MAX : keeper_.kept();
   const uint64_t partners = is_paired_ ? held_by(*partners_, twin_has_) : 0;
-  clearance_ = {.without_backup = std::min(own, kept), .primarys = own};
+  clearance_ = {
+      .without_backup = std::min(own, kept), .primarys = own, .primarys_disk = disk_.saved().state};
   if (is_paired_) clearance_.with_backup = std::max(own, kept);
   if (may_use_logs()) clearance_.with_backups_log = log_.synced_through();
   await_disks();
@@ -90,7 +92,7 @@ void Durability::lead(const Situation& situation) {
   ABREAST_CHECK(cleared <= situation.last_cut);
   last_cleared_ = std::max(last_cleared_, cleared);
   // What a keeper has cleared stays so after it has stopped.
-  if (keeper_.is_on()) cleared_with_keeper_ = last_cleared_;
+  if (keeper_.is_on()) cleared_with_keeper_ = std::max(cleared_with_keeper_, cleared);
   clearance_.without_backup = std::max(clearance_.without_backup, cleared_with_keeper_);
   const uint64_t whole_elsewhere =
       std::max(std::min(partners, twin_has_), keeper_.status().is_whole ? keeper_.kept() : 0);

@@ -108,9 +108,8 @@ class Durability {
   bool grows_tail_ = false;
   bool anchor_is_old_ = false;
   bool has_lost_partner_ = false;
-  // These two are batches, of any epoch.
-  uint64_t last_cleared_ = 0;
-  uint64_t cleared_with_keeper_ = 0;
+  uint64_t last_cleared_ = 0;         // a batch, of any epoch
+  uint64_t cleared_with_keeper_ = 0;  // and of this one
   // These are by the awake clock.
   Time moved_at_ = clocks_.awake;
   Time joiner_expected_at_ = clocks_.awake;

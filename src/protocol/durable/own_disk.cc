@@ -160,6 +160,7 @@ StorageStatus OwnDisk::status(const std::optional<Record>& record) const {
                : saved_.state == DiskHealth::kSlow  ? DiskState::kSlow
                : is_listed                          ? DiskState::kCounts
                                                     : DiskState::kCatchingUp;
+  if (told.state >= DiskState::kSlow) std::erase(told.disks_that_count, settings_.name);
   told.note = status.trouble;
   told.saved_batch = status.saved.batch;
   told.written_bytes = status.written_bytes + environment_.ring_status().written_bytes;

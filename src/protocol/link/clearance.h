@@ -33,6 +33,7 @@ struct Clearance {
   uint64_t without_backup = 0;
   uint64_t with_backups_log = 0;  // as far as the backup's disk could replay it too
   uint64_t primarys = 0;          // what the primary holds whole
+  DiskHealth primarys_disk = DiskHealth::kPrompt;
   uint64_t awaits_backups_disk = 0;
 
   uint64_t through(uint64_t backups) const {

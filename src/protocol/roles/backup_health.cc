@@ -117,6 +117,9 @@ void Backup::describe(Status& status) const {
   status.role = enrolled() ? "backup" : "joining";
   status.is_protected = is_in_step();
   status.spare = replica_.environment.fed_spare();
+  const DiskHealth primarys = durability_.clearance().primarys_disk;
+  if (status.record && (primarys == DiskHealth::kSlow || primarys == DiskHealth::kFailing))
+    std::erase(status.storage.disks_that_count, status.record->primary.name);
   if (why) status.note = fmt::format("Waiting for the arbiter, because {}.", *why);
 }
 

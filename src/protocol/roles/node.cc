@@ -471,8 +471,8 @@ Status Node::status() const {
   if (replica_.session) status.record = replica_.session->record();
   if (replica_.session) status.arbiter_silent_for = replica_.session->silent_for();
   status.seats = replica_.seats.others();
-  role_->describe(status);
   status.storage = replica_.disk.status(status.record);
+  role_->describe(status);
   status.obstacle = obstacle();
   if (status.obstacle != Obstacle::kNone) {
     status.is_protected = false;
