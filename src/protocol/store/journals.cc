@@ -128,6 +128,7 @@ void Journals::follow_sender() {
 void Journals::begin_tail(uint64_t log) {
   tend_trail();
   const TailSender::Known known = sender_.known();
+  if (trail_.last_mark() && trail_.last_mark()->restoration != known.restoration) break_off(false);
   std::optional<Trail::Changes> changes;
   if (!known.has_no_fit && (known.kept || !trail_.bytes_since_anchor()))
     changes = trail_.since(known.kept.value_or(Position{}));

@@ -233,6 +233,16 @@ TEST_P(KeeperTest, WithNoAnchorTheFirstCommitBringsTheImage) {
   EXPECT_TRUE(state_of(b) == states[last]);
 }
 
+TEST_P(KeeperTest, ARevivedStateHasNoAnchor) {
+  pair_up();
+  go_on_alone(a, k);
+  keep(a);
+  ++restoration;
+  a->keeping->start_keeping(k.address, term());
+  keep(a);
+  EXPECT_TRUE(holding_of(k).is_whole);
+}
+
 TEST_P(KeeperTest, AJoinerHasNoAnchorUntilItIsGivenOne) {
   pair_up();
   run_for(5ms);

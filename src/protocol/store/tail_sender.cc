@@ -23,7 +23,8 @@ constexpr Duration kTakeManifestsEvery = 200ms;
 void TailSender::start(const std::string& address, const Term& term) {
   {
     const std::lock_guard lock(mutex_);
-    const bool is_same = is_wanted_ && address == address_ && term.lineage == term_.lineage;
+    const bool is_same = is_wanted_ && address == address_ && term.lineage == term_.lineage &&
+                         term.restoration == term_.restoration;
     const bool term_changes = std::exchange(term_, term) != term;
     if (is_same && (open_log_ != 0 || !term_changes)) return;
     address_ = address;
@@ -70,6 +71,7 @@ KeptStatus TailSender::status() const {
 TailSender::Known TailSender::known() const {
   const std::lock_guard lock(mutex_);
   Known known = known_;
+  known.restoration = term_.restoration;
   known.progress = session_.progress;
   return known;
 }

@@ -14,6 +14,7 @@ class TailSender final : public JobQueue {
  public:
   // What is known of the keeper of the open log.
   struct Known {
+    uint64_t restoration = 0;
     std::optional<Position> kept;      // a commit of this history that it has had
     bool has_no_fit = false;           // it could not continue its log
     bool grows = false;                // see replica::KeeperPort::grow_tail()

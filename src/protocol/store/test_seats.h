@@ -150,7 +150,7 @@ class TestSeats {
     }
     return seat->keeping->keeper_status().promise == promise;
   }
-  Term term() const { return {kLineage, 0, epoch}; }
+  Term term() const { return {kLineage, restoration, epoch}; }
 
   void write(Seat& seat, int times = 3) {
     constexpr size_t kImageBytes = kPages * checkpoint::kPageBytes;
@@ -192,7 +192,7 @@ class TestSeats {
   // Gives the next checkpoint's position to a machine's stores.
   Manifest describe(Seat& seat) {
     Manifest manifest{.ticket = ++batch,
-                      .mark = {{0, epoch, batch}},
+                      .mark = {{restoration, epoch, batch}},
                       .description = "as of " + std::to_string(batch / 4),
                       .rows = std::exchange(seat->rows, {})};
     states[manifest.mark.position] = {seat->guest.live, seat->table};
@@ -264,6 +264,7 @@ class TestSeats {
   uint64_t loss_per_mille = 0;
   uint64_t sent_bytes = 0;
   std::array<Seat, 3> seats;
+  uint64_t restoration = 0;
   uint64_t epoch = 1;
   uint64_t batch = 0;
   std::map<Position, TestState> states;  // of every checkpoint

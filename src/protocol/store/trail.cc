@@ -33,7 +33,8 @@ void Trail::Step::list(std::vector<LinesOfPage>& all) const {
 }
 
 void Trail::mark(const Position& commit) {
-  if (last_mark_ && commit <= *last_mark_) break_off();
+  if (last_mark_ && (commit <= *last_mark_ || commit.restoration != last_mark_->restoration))
+    break_off();
   const bool goes_on = last_mark_ && last_mark_->leads_to(commit);
   last_mark_ = commit;
   if (goes_on && steps_.size() - first_with_old_ >= kMostStepsWithOld) {

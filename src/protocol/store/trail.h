@@ -26,7 +26,8 @@ class Trail {
 
   // Null before the first commit.
   checkpoint::OldLines* old_lines() { return steps_.empty() ? nullptr : steps_.back().old.get(); }
-  // The shadow is that commit now.
+  // The shadow is that commit now. A revival is a break, since the others may have gone on from
+  // this state, and given up their way back to it.
   void mark(const Position& commit);
   // It has not changed since the last mark(), and there has been no break.
   bool is_at_mark() const;
