@@ -15,6 +15,8 @@ using Kind = KeeperHeader::Kind;
 // Several senders' windows. Beyond it messages are lost, as on the way.
 constexpr size_t kMostIncomingBytes = 128 << 20;
 constexpr size_t kBytesInFetch = 2 << 20;
+constexpr uint64_t kFramesOfFreeRoom = 4;
+constexpr const char* kTrialFile = "trial";
 
 }  // namespace
 
@@ -64,7 +66,7 @@ Holding Keeper::holding_of(const Found& found) {
 
 Time Keeper::step(Time now) {
   try {
-    if (!status_.is_open && now >= log_retry_at_) open();
+    if (!status_.is_open && now >= log_retry_at_) open(now);
     if (status_.is_open && keep_promise(now)) return now;
     if (status_.promise && !writer_ && !is_too_new_ && now >= log_retry_at_) {
       open_log(fence_.lineage);
@@ -76,6 +78,11 @@ Time Keeper::step(Time now) {
       return now;
     }
     if (writer_ && now >= log_retry_at_ && discard_if_asked()) return now;
+    if (status_.is_open && now >= log_retry_at_ && !log_trouble_.empty() && !session_ &&
+        !unsynced_ && !is_too_new_) {
+      try_disk(now);
+      return now;
+    }
     if (const std::optional<Incoming> incoming = take_incoming()) {
       take(*incoming);
       return now;
@@ -89,19 +96,21 @@ Time Keeper::step(Time now) {
   return std::min(unless_past(promise_retry_at_), unless_past(log_retry_at_));
 }
 
-void Keeper::open() {
+void Keeper::open(Time now) {
+  std::string damage;
   try {
     status_.promise = read_promise_file(setup_.promise_disk);
   } catch (const Unusable& error) {
     promise_is_damaged_ = true;
     is_too_new_ = error.condition == Condition::kTooNew;
-    promise_trouble_ = error.what();
+    damage = error.what();
   }
   if (status_.promise) {
     fence_ = status_.promise->term;
     open_log(fence_.lineage);
   }
-  if (!log_is_damaged_) log_trouble_.clear();
+  if (!log_is_damaged_) log_trouble_ = damage;
+  if (!log_trouble_.empty()) log_retry_at_ = now + setup_.tuning.retry_after;
   status_.is_open = true;
   publish();
 }
@@ -165,17 +174,37 @@ bool Keeper::keep_promise(Time now) {
   lock.unlock();
   // The log may be of this lineage already, if the last promise was damaged.
   if (is_new_lineage) open_log(fence_.lineage);
+  // The seat has sworn anew, knowing what it lacks. A restart need not tell it again.
+  if (log_is_damaged_ && writer_ && !session_ && !unsynced_) end_log();
   publish();
   return true;
 }
 
-// Removed files may come back after a loss of power, some and not others. So a commit ends the log.
+// Nobody sends commits to a seat that has trouble, so it must find out by itself when that is over.
+void Keeper::try_disk(Time now) {
+  log_retry_at_ = now + setup_.tuning.retry_after;
+  const uint64_t needed_bytes = kFramesOfFreeRoom * setup_.tuning.frame_bytes;
+  if (writer_ && writer_->segments_bytes() + needed_bytes > setup_.room_bytes) return;
+  setup_.log_disk.list();
+  setup_.log_disk.create(kTrialFile, Buffer(needed_bytes));
+  setup_.log_disk.remove(kTrialFile);
+  log_trouble_.clear();
+  publish();
+}
+
 bool Keeper::discard_if_asked() {
   std::unique_lock lock(mutex_);
   const std::optional<Position> wanted = std::exchange(wanted_discard_, std::nullopt);
   lock.unlock();
+  if (!wanted || unsynced_ || status_.holding.is_empty() || status_.holding.last() > *wanted)
+    return false;
+  end_log();
+  return true;
+}
+
+// Removed files may come back after a loss of power, some and not others. So a commit ends the log.
+void Keeper::end_log() {
   const Position last = status_.holding.last();
-  if (!wanted || unsynced_ || status_.holding.is_empty() || last > *wanted) return false;
   end_session(Verdict::kUnknown, "");
   Writer& writer = writer_.value();
   writer.begin_base(false);
@@ -185,7 +214,6 @@ bool Keeper::discard_if_asked() {
   writer.sync();
   writer.pin_cleared(last);
   sync();
-  return true;
 }
 
 // The commits that have come behind one sync share the next.

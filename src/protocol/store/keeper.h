@@ -59,10 +59,12 @@ class Keeper {
     Progress progress;
   };
 
-  void open();
+  void open(Time now);
   void open_log(uint64_t lineage);
   bool keep_promise(Time now);
+  void try_disk(Time now);
   bool discard_if_asked();
+  void end_log();
   std::optional<Incoming> take_incoming();
 
   void take(const Incoming& incoming);

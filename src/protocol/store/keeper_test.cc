@@ -425,6 +425,40 @@ TEST_P(KeeperTest, AKeeperWhoseDiskHasFailedGoesOnOnceThatWorks) {
   EXPECT_EQ(k->keeping->keeper_status().trouble, "");
 }
 
+TEST_P(KeeperTest, AKeeperThatNobodyUsesFindsOutThatItsDiskWorksAgain) {
+  pair_up();
+  go_on_alone(a, k);
+  const Position last = keep(a);
+  k.log_disk.fails = true;
+  save(a);
+  ASSERT_TRUE(run_until([&] { return a->keeping->kept_status().state == State::kFailing; }));
+  a->keeping->stop_keeping();
+  run_for(100ms);
+  EXPECT_NE(k->keeping->keeper_status().trouble, "");
+  k.log_disk.fails = false;
+  run_for(100ms);
+  EXPECT_EQ(k->keeping->keeper_status().trouble, "");
+  EXPECT_EQ(holding_of(k).last(), last);
+}
+
+TEST_P(KeeperTest, ADamagedLogIsForgottenOnlyOnceTheSeatHasPromisedAnew) {
+  pair_up();
+  go_on_alone(a, k);
+  keep(a);
+  a->keeping->stop_keeping();
+  k.log_disk.files.rbegin()->second.bytes.at(40) ^= 1;
+  for (int life = 0; life < 2; ++life) {
+    lose_power(k);
+    run_for(100ms);
+    EXPECT_TRUE(k->keeping->keeper_status().is_damaged);
+    EXPECT_EQ(k->keeping->keeper_status().trouble, "");
+  }
+  ASSERT_TRUE(promise(k, ++epoch));
+  lose_power(k);
+  EXPECT_FALSE(k->keeping->keeper_status().is_damaged);
+  EXPECT_TRUE(holding_of(k).is_empty());
+}
+
 TEST_P(KeeperTest, ACheckpointThatCouldNotBeSentIsAskedForAgain) {
   pair_up();
   go_on_alone(a, k);
