@@ -19,14 +19,17 @@ void OldLines::save(PageNumber page, LineMask lines, const uint8_t* bytes) {
   if (lines == 0) return;
   part.changes.push_back({page, lines});
   for_each_line(lines, [&](size_t at) {
-    ++part.line_count;
-    if (has_bytes_) append(part.bytes, {bytes + at, kLineBytes});
+    const uint64_t index = part.line_count++;
+    if (!has_bytes_) return;
+    if (index == part.chunks.size() * kLinesInChunk)
+      part.chunks.push_back(std::make_unique_for_overwrite<Line[]>(kLinesInChunk));
+    copy_bytes({bytes + at, kLineBytes}, &part.line(index));
   });
 }
 
 void OldLines::drop_bytes() {
   has_bytes_ = false;
-  for (Part& part : parts_) part.bytes = Buffer();
+  for (Part& part : parts_) part.chunks.clear();
 }
 
 void OldLines::clear() {
@@ -34,7 +37,6 @@ void OldLines::clear() {
   for (Part& part : parts_) {
     if (part.line_count > kUsualLinesInPart) part = {};
     part.changes.clear();
-    part.bytes.clear();
     part.line_count = 0;
   }
 }
@@ -54,12 +56,11 @@ void OldLines::list(std::vector<LinesOfPage>& changes) const {
 void OldLines::put_back(MutableBytes shadow) const {
   ABREAST_CHECK(has_bytes_);
   for (const Part& part : parts_) {
-    const uint8_t* end = part.bytes.data() + part.bytes.size();
+    uint64_t end = part.line_count;
     for (auto change = part.changes.rbegin(); change != part.changes.rend(); ++change) {
-      const uint8_t* next = end -= std::popcount(change->lines) * kLineBytes;
+      uint64_t next = end -= std::popcount(change->lines);
       for_each_line(change->lines, [&](size_t at) {
-        copy_bytes({std::exchange(next, next + kLineBytes), kLineBytes},
-                   &shadow[change->page * kPageBytes + at]);
+        copy_bytes(part.line(next++).bytes, &shadow[change->page * kPageBytes + at]);
       });
     }
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
 
 #include "protocol/checkpoint/worker_pool.h"
 
@@ -32,9 +33,18 @@ class OldLines {
   void put_back(MutableBytes shadow) const;
 
  private:
+  struct alignas(kLineBytes) Line {
+    std::array<uint8_t, kLineBytes> bytes;
+  };
+  // They stay where they are as more come, and nothing clears them first.
+  static constexpr size_t kLinesInChunk = 1024;
   struct alignas(kLineBytes) Part {
+    Line& line(uint64_t index) const {
+      return chunks[index / kLinesInChunk][index % kLinesInChunk];
+    }
+
     std::vector<LinesOfPage> changes;
-    Buffer bytes;
+    std::vector<std::unique_ptr<Line[]>> chunks;
     uint64_t line_count = 0;
     LineSet saved;  // since it grew large
   };
