@@ -48,7 +48,12 @@ Node::Node(Environment& environment, Settings settings, Time now)
 
 void Node::set_time(Time now, Duration worked) {
   const Duration late = now - std::clamp(due_, std::min(replica_.clocks.now, now), now);
-  replica_.clocks.advance_to(now, replica_.settings.heartbeat * kHeartbeatsInLongestStep,
+  // A keeper or a spare chooses to sleep for longer, and has not stood still meanwhile.
+  const Duration heartbeat = replica_.settings.heartbeat;
+  const Duration slept = std::min(now - late - replica_.clocks.now, kWordEvery);
+  replica_.clocks.advance_to(now,
+                             std::max(heartbeat * kHeartbeatsInLongestStep,
+                                      replica_.session ? Duration{} : slept + heartbeat),
                              guest_is_busy());
   replica_.health.on_round(late, worked, guest_is_busy(),
                            replica_.session && replica_.session->record().backup);
@@ -433,7 +438,11 @@ Restoration Node::restore_record(bool confirmed) {
   if (!session || session->record().epoch == 0) return Restoration::kNotNeeded;
   if (session->is_reviving()) return Restoration::kUnderWay;
   const bool is_sound = session->trust() == ArbiterSession::Trust::kSound;
-  if (is_sound && !session->is_stale()) return Restoration::kNotNeeded;
+  // An arbiter may show the very record of a replica that no second seat will ever back.
+  const bool lacks_second = replica_.seats.needs_second() && !replica_.seats.hears_second();
+  const bool is_stuck =
+      session->is_stale() || (lacks_second && (session->swapping() || !session->record().backup));
+  if (is_sound && !is_stuck) return Restoration::kNotNeeded;
   if (!is_sound && session->overrule()) return Restoration::kUnderWay;
   if (!confirmed) return Restoration::kNeedsConfirmation;
   if (!role_->prepare_to_revive()) return Restoration::kNoState;
@@ -475,8 +484,8 @@ Status Node::status() const {
   if (replica_.session) status.record = replica_.session->record();
   if (replica_.session) status.arbiter_silent_for = replica_.session->silent_for();
   status.seats = replica_.seats.others();
-  role_->describe(status);
   status.storage = replica_.disk.status(status.record);
+  role_->describe(status);
   status.obstacle = obstacle();
   if (status.obstacle != Obstacle::kNone) {
     status.is_protected = false;

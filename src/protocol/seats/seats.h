@@ -70,7 +70,7 @@ class Seats {
   bool take_gone_back() { return std::exchange(has_gone_back_, false); }
 
   // To go on from `state`, in an epoch after the record's. It lapses with the record.
-  void claim(const store::Position& state) { begin_claim(state, Authority::kSeats); }
+  void claim(const store::Position& state) { begin_claim(state, Authority::kVote); }
   // The same on an operator's word. No vote is needed, and the other seats are given up.
   void claim_alone(const store::Position& state) { begin_claim(state, Authority::kOperator); }
   // And the state may be stale. The claim is of that restoration.
@@ -90,6 +90,7 @@ class Seats {
   Time backed_at() const;
   const std::vector<OtherSeat>& others() const { return others_; }
   bool counts(const std::string& name) const;
+  bool hears_second() const;  // that could vote
   // All three seats are taken, heard and able to vote.
   bool is_complete() const { return is_complete_; }
   bool has_promised_later() const { return record_ && own_.stance.promised.is_beyond(stamp_); }
@@ -111,7 +112,7 @@ class Seats {
   const Word& own_word() const { return own_; }
 
  private:
-  enum class Authority { kSeats, kOperator, kRevival };
+  enum class Authority { kVote, kOperator, kRevival };
 
   bool awaits_disk() const { return !is_open_ || oath_text_ != synced_text_; }
   bool holds_oath() const;
@@ -124,7 +125,6 @@ class Seats {
   void vote();
   void begin_claim(const store::Position& state, Authority authority);
   void pursue_claim();
-  bool needs_vote() const;
   void survey();
   void free_tail();
 
@@ -159,7 +159,7 @@ class Seats {
   Time promised_at_{};  // by the awake clock
 
   Claim claim_ = Claim::kNone;
-  Authority authority_ = Authority::kSeats;
+  Authority authority_ = Authority::kVote;
   uint64_t voters_seat_ = 0;
 
   // These are made by survey().
