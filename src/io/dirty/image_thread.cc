@@ -121,7 +121,14 @@ void ImageThread::run() {
     ImageEndpoint::Wait next = endpoint.step(now);
     publish(endpoint);
     awaited_disk_at_.store(endpoint.sink_holds_shadow() ? now : Time{}, std::memory_order_relaxed);
-    if (sender_) check_delivery(now);
+    try {
+      if (sender_) check_delivery(now);
+    } catch (const Error&) {
+      // Only the link is lost. The tracked writes still serve the next, if this replica joins
+      // again.
+      endpoint.hand_over();
+      throw;
+    }
     // A sender that is woken and then not run would otherwise seem to be waiting for the link.
     next.until =
         std::min(next.until, receiver_ ? check_guest_can_run(now) : now + kCheckDeliveryEvery);
