@@ -19,16 +19,17 @@ bool Verifier::take(uint64_t first_page, Bytes pages) {
 
 void Verifier::judge(uint64_t checkpoint, bool is_installed) {
   if (taken_.empty()) return;  // the primary isn't verifying
-  // What exists in neither image is zeros in both.
-  Extents extents = image_.existing();
-  extents.insert(extents.end(), taken_.begin(), taken_.end());
   // The shadow too: a write that tracking missed doesn't show in the guests if both have made it.
-  // Nor does a hole, so the shadow is also compared where the primary had pages the time before.
+  // Nor does a hole, so the shadow is also compared wherever it has had pages.
   const checkpoint::Image image = image_.image();
+  const Extents existing = image_.existing();
   std::optional<size_t> offset =
-      is_installed ? first_difference(image.live, extents) : std::nullopt;
-  if (!offset) offset = first_difference(image.shadow, extents);
-  if (!offset) offset = first_difference(image.shadow, taken_before_);
+      is_installed ? first_difference(image.live, {existing}) : std::nullopt;
+  if (!offset) {
+    offset =
+        first_difference(image.shadow, {existing, without(image_.shadow_log().extents(), existing),
+                                        without(taken_before_, existing)});
+  }
   if (offset) {
     spdlog::error("After checkpoint {} the images differ at offset {:#x}.", checkpoint, *offset);
   }
@@ -37,12 +38,20 @@ void Verifier::judge(uint64_t checkpoint, bool is_installed) {
   madvise(primary_.bytes().data(), primary_.bytes().size(), MADV_DONTNEED);
 }
 
-std::optional<size_t> Verifier::first_difference(MutableBytes copy, const Extents& extents) const {
-  for (const Extent& extent : extents) {
+std::optional<size_t> Verifier::first_difference(
+    MutableBytes copy, std::initializer_list<Extents> may_have_data) const {
+  for (const Extent& extent : taken_) {
     Bytes ours = extent.in(copy);
     Bytes theirs = extent.in(primary_.bytes());
     if (std::memcmp(ours.data(), theirs.data(), ours.size()) == 0) continue;
     return &*std::ranges::mismatch(ours, theirs).in1 - copy.data();
+  }
+  for (const Extents& extents : may_have_data) {
+    for (const auto [first, end] : without(extents, taken_)) {
+      for (size_t page = first; page < end; ++page) {
+        if (!checkpoint::is_zeros(&copy[page * kPageBytes])) return page * kPageBytes;
+      }
+    }
   }
   return std::nullopt;
 }

@@ -15,16 +15,18 @@ struct Verdicts {
 class Verifier final : public checkpoint::ProofChecker {
  public:
   // Both must outlive it.
-  Verifier(const TrackedImage& image, Verdicts& verdicts)
+  Verifier(TrackedImage& image, Verdicts& verdicts)
       : image_(image), verdicts_(verdicts), primary_(image.image().live.size()) {}
 
   bool take(uint64_t first_page, Bytes pages) override;
   void judge(uint64_t checkpoint, bool is_installed) override;
 
  private:
-  std::optional<size_t> first_difference(MutableBytes copy, const Extents& extents) const;
+  // What the primary has not sent is zeros. So is `copy`, outside `may_have_data`.
+  std::optional<size_t> first_difference(MutableBytes copy,
+                                         std::initializer_list<Extents> may_have_data) const;
 
-  const TrackedImage& image_;
+  TrackedImage& image_;
   Verdicts& verdicts_;
   Mapping primary_;
   Extents taken_;

@@ -490,14 +490,15 @@ void ImageSender::capture_pages() {
   state_ = State::kProving;
 }
 
-// Owes nothing to tracking or to the shadow, which are what it is there to check.
+// Owes nothing to tracking or to the shadow, which are what it is there to check. A page that it
+// leaves out is zeros.
 void ImageSender::prove_part() {
-  const Pages part = pass_.take_part(kPagesInMessage).pages;
-  for (size_t first = 0, end = 1; first < part.size(); first = end++) {
-    while (end < part.size() && part[end] == part[end - 1] + 1) ++end;
-    const Extent run{part[first], part[end - 1] + 1};
-    send(Kind::kProof, run.in(tracker_.image().live), run.first);
+  const Image image = tracker_.image();
+  Extents runs;
+  for (PageNumber page : pass_.take_part(kPagesInMessage).pages) {
+    if (!is_zeros(image.live_page(page))) append_page(page, runs);
   }
+  for (const Extent& run : runs) send(Kind::kProof, run.in(image.live), run.first);
 }
 
 void ImageSender::end_capture() {
