@@ -31,7 +31,8 @@ function(abreast_test name)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   if(ABREAST_SANITIZE)
-    target_compile_options(${name} PRIVATE -O1)  # which compiles in 70% of the time
+    # That compiles in 70% of the time. The plain build answers for the warnings.
+    target_compile_options(${name} PRIVATE -O1 -Wno-error)
   endif()
   set(properties LABELS gtest)
   file(RELATIVE_PATH folder ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})

@@ -1,5 +1,7 @@
 # The gate computes first, and keeps deadlines afterwards
 
+A [later entry](the-gate-keeps-its-verdicts.md) replaces these phases.
+
 The simulators no longer run beside the system tests: see [a later entry](the-gate-explains-its-failures.md).
 
 **The problem.** `./run test` took 28 minutes at `9392a07`, and storage, volumes and pairing add tests. Ten of those minutes came before the system tests, in phases that each ended on a few cores.

@@ -50,7 +50,7 @@ class Build:
         return run(["flock", self.folder, "ninja", "-C", self.folder, "--quiet", "-j", str(jobs), *targets])
 
     def _read_dependencies(self) -> dict[str, list[str]]:
-        listing = output_of(["ninja", "-C", self.folder, "-t", "deps"])
+        listing = output_of(["flock", self.folder, "ninja", "-C", self.folder, "-t", "deps"])
         blocks = (block.splitlines() for block in listing.split("\n\n") if block.strip())
         path_of = functools.cache(lambda line: os.path.normpath(os.path.join(self.folder, line.strip())))
         return {head.partition(":")[0]: list(map(path_of, files)) for head, *files in blocks}

@@ -10,6 +10,8 @@ from lab.layout import BUILD, ROOT
 
 CORES = len(os.sched_getaffinity(0))
 CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "abreast")  # All clones share it.
+# Half of a build's share of a core, since further tests wait for the builds.
+BEHIND_BUILDS = ("nice", "-n", "3")
 SEED_TOOL = f"{ROOT}/tools/seed"
 # What the tests need of this process's environment.
 PASSED_ON = ("PATH", "ABREAST_SEED", "UBSAN_OPTIONS")

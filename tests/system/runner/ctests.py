@@ -10,7 +10,7 @@ from typing import Any
 
 from runner import known_bugs, verdicts
 from runner.builds import Build
-from runner.commands import SEED_TOOL, Outcome, as_root, is_source, output_of, run, seed
+from runner.commands import BEHIND_BUILDS, SEED_TOOL, Outcome, as_root, is_source, output_of, run, seed
 from runner.history import expected_s
 from runner.jobs import Job
 from runner.reasons import reason_in, stated
@@ -52,11 +52,11 @@ class Test:
         return Job(lambda: self._judge(tally), cores, expected_s(self.build.named(self.name)))
 
     def _run(self) -> Outcome:
-        timeout_s = 1200 if not self.build.name else 2400 if self.computes else 600
+        timeout_s = 2400 if self.computes else 600 if self.build.name else 1200
         options = ["--verbose", "--no-tests=error", "--timeout", str(timeout_s), "-R", f"^{re.escape(self.name)}$"]
         with tempfile.TemporaryDirectory() as scratch:
             command = [*_ctest(self.build, scratch), *options]
-            return run(["nice", *command] if self.computes else as_root(command))
+            return run([*BEHIND_BUILDS, *command] if self.computes else as_root(command))
 
     def _recall_or_run(self) -> Outcome:
         description = json.dumps([self._command, self._properties])

@@ -16,7 +16,7 @@ class Job(NamedTuple):
 
 
 def run_all(jobs: Iterable[Job]) -> None:
-    """Starts the largest job that fits whenever cores are free. Raises what a job raised, once all have ended."""
+    """Starts the widest job that fits, and of those the longest. Raises what a job raised, once all have ended."""
     all_cores = sorted(os.sched_getaffinity(0))
     ended: queue.SimpleQueue[tuple[list[int], list[Job]]] = queue.SimpleQueue()
     errors: list[BaseException] = []
@@ -24,9 +24,9 @@ def run_all(jobs: Iterable[Job]) -> None:
     def width(job: Job) -> int:
         return min(job.cores, len(all_cores))
 
-    def precedence(job: Job) -> tuple[bool, float]:
-        # A job that needs the whole machine would later have to wait for it to drain.
-        return width(job) == len(all_cores), width(job) * job.seconds
+    def precedence(job: Job) -> tuple[bool, int, float]:
+        # A wide job would later have to wait for narrow ones to drain.
+        return job.cores == 0, width(job), job.seconds
 
     def run(job: Job, cores: list[int]) -> None:
         further: list[Job] = []

@@ -8,7 +8,7 @@ from pathlib import Path
 from lab.layout import BUILD, ROOT, built
 from runner import sources, verdicts
 from runner.builds import PLAIN
-from runner.commands import Outcome, run
+from runner.commands import BEHIND_BUILDS, Outcome, run
 from runner.history import expected_s
 from runner.jobs import Job
 from runner.tally import Tally
@@ -22,7 +22,7 @@ def check_python(tally: Tally) -> None:
 
 def _tidy(source: str, command: str) -> Outcome:
     words = command.split()
-    check = functools.partial(run, ["nice", "clang-tidy", "--quiet", "-p", BUILD, source])
+    check = functools.partial(run, [*BEHIND_BUILDS, "clang-tidy", "--quiet", "-p", BUILD, source])
     if inputs := PLAIN.files_read_for(words[words.index("-o") + 1]):
         return verdicts.recall_or_run(f"clang-tidy {command}", [*inputs, f"{ROOT}/.clang-tidy"], check)
     return check()  # It is not built.

@@ -44,7 +44,7 @@ class Allocator(unittest.TestCase):
         run_all(self.job(index, (1, 2, 3, 4, 6, 12, 1024)[index % 7], index % 11) for index in range(300))
         self.assertEqual(sorted(self.log), list(range(300)))
 
-    def test_those_that_need_the_whole_machine_go_first_and_then_the_largest(self):
+    def test_the_widest_go_first_and_of_those_the_longest(self):
         run_all([self.job("short", 20, 2), self.job("long", 20, 100), self.job("alone", 1024, 1)])
         self.assertEqual(self.log, ["alone", "long", "short"])
 
