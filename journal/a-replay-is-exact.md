@@ -29,7 +29,7 @@ Injection is now a function of the seed and the batch's number. A twin takes its
 The same instructions now trap on every machine, whether or not the log can be used. That costs some microseconds for each `RDRAND` of a server with unread code, in `storage.mode = "log"` only.
 No logged batch was preempted, so a replay's watchdog waits a hundred times as long. It is not turned off, since a replay that has gone astray in unread code may loop.
 
-**What is left.** A state keeps its runtime until a deploy or a restart, so an older one has these faults until then.
+**What is left.** A state keeps its runtime until a deploy or a restart, and an older one has these faults. So its batches are no longer logged, and its answers wait for checkpoints. A log that an earlier release wrote is replayed as before.
 A machine whose `storage.mode` is no longer `log` traps nothing, and its note says to put that back.
 
 **Tests.** `OtherSurroundings` and `Chance.AReplayOnASlowerProcessorIsNotPreempted` in [chance_test.cc](../tests/guest/chance_test.cc), and `UnseenInput` in [libraries_test.cc](../tests/guest/libraries_test.cc).

@@ -59,6 +59,10 @@ class PreviousRelease(InputLogTest):
         told = self.answer_by_log(lab, lambda: ask(client, "next(numbers)"))
         self.cut_power(lab, lambda: install(lab, built("abreast")))
         self.assertEqual(ask(client, "next(numbers)"), told + 1)
+        wait_steady(lab)
+        for _ in range(20):  # its replays might not match
+            self.assertFalse(lab.status()["uses_input_log"])
+            ask(client, "1")
         self.fail_over(lab)
         self.assertEqual(ask(client, "next(numbers)"), told + 2)
         for command in ("restart", "deploy"):

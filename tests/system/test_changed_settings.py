@@ -27,8 +27,8 @@ class ChangedSettings(RestartTest):
         lab = self.start(obliging.COMMAND)
         client = self.open_ledger(lab)
         self.debit(client, range(3))
-        read, write = f"open('{rates}/visa').read()", f"open('{logs}/log', 'a').write('line ')"
-        self.assertEqual((ask(client, read), ask(client, write)), ("1", 5))
+        read, write = f"open('{rates}/visa').read()", f"open('{logs}/log', 'a').write('line ' * 500_000)"
+        self.assertEqual((ask(client, read), ask(client, write)), ("1", 2_500_000))
         self.assertIn(f"reads files in {rates} as", lab.output_of("a", "status"))
         for machine in "ab":
             change_settings(lab, machine, "guest", logs=[str(logs)], volumes=[self.data, str(rates)])
@@ -39,12 +39,14 @@ class ChangedSettings(RestartTest):
         self.give(lab, *command)
         (rates / "visa").write_text("damaged")
         lab.wait_protected(30)
+        lacks_files = ["env", f"STATE_DIRECTORY={logs}/absent"]
+        self.assertIn("can join", lab.abreast("b", "check", "--join", wrapper=lacks_files).stdout)
         lab.fault("kill all")
         lab.restart(30)
         client = self.open_ledger(lab)
         self.assert_debits(client, 3)
         self.assertEqual(ask(client, read), "1")
-        self.assertEqual((logs / "log").read_text(), "line ")
+        self.assertEqual((logs / "log").read_text(), "line " * 500_000)
         self.assertNotRegex(lab.output_of("a", "status"), "reads files in|started with others")
 
     def test_a_restart_takes_new_logs_and_volumes(self):

@@ -40,11 +40,13 @@ class OutputRing : public RingReader<guest::kRingBytes> {
  public:
   using RingReader::RingReader;
 
-  void expect_narrow_sack() { widened_.emplace(); }
+  void expect_interface(const std::string& interface);
   std::optional<Bytes> read(MutableBytes scratch);
 
  private:
-  std::optional<Buffer> widened_;
+  bool has_narrow_sack_ = false;
+  bool replays_inexactly_ = false;
+  Buffer room_;
 };
 
 // What the runtime has had to say about the server, in printable text.

@@ -10,8 +10,7 @@ namespace abreast::launch {
 // A change that only lets the interface grow adds the previous release's here: see
 // docs/compatibility.md.
 std::set<std::string> hosted_interfaces() {
-  return {GUEST_INTERFACE, "42e170930c9c85f538d5d3a6858f8b44fb8cc5321271583ad757923a244b2aa6",
-          kNarrowSackInterface};
+  return {GUEST_INTERFACE, kInexactReplayInterface, kNarrowSackInterface};
 }
 
 Bytes widen_sack(Bytes record, Buffer& room) {
@@ -35,6 +34,16 @@ Bytes widen_sack(Bytes record, Buffer& room) {
   room.clear();
   append(room, bytes_of(header));
   append(room, record.subspan(sizeof *narrow));
+  return room;
+}
+
+Bytes keep_from_log(Bytes record, Buffer& room) {
+  if (record.size() < sizeof(wire::Consumed) ||
+      record[0] != static_cast<uint8_t>(wire::RecordKind::kConsumed)) {
+    return record;
+  }
+  room.assign(record.begin(), record.end());
+  room[offsetof(wire::Consumed, repeats)] = static_cast<uint8_t>(wire::Repeats::kNever);
   return room;
 }
 

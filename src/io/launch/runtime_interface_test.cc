@@ -25,5 +25,14 @@ TEST(RuntimeInterface, ThePacketsOfTheFirstRuntimeWithStorageAreUnderstood) {
   EXPECT_TRUE(reader.done());
 }
 
+TEST(RuntimeInterface, NoBatchOfARuntimeWhoseReplaysAreInexactIsLogged) {  // bugs 1203 and 1204
+  Buffer room;
+  const wire::Consumed old{.batch = 7, .repeats = wire::Repeats::kExactly};
+  const auto told = Reader(keep_from_log(bytes_of(old), room)).take<wire::Consumed>();
+  EXPECT_TRUE(told && told->batch == 7 && told->repeats == wire::Repeats::kNever);
+  const wire::OutPacket packet;
+  EXPECT_EQ(keep_from_log(bytes_of(packet), room).data(), bytes_of(packet).data());
+}
+
 }  // namespace
 }  // namespace abreast::launch
