@@ -18,9 +18,6 @@ TEST_PROGRAMS = (
 PARTS = ("lint", *ctests.COMPUTING, "sanitizers")
 DRAWING = ("units", "seeds", "fuzzers")
 SANITIZED = (ADDRESS, THREAD)
-# These have no other thread but one that disposes of a dead guest, and take minutes under the thread sanitizer.
-# chance_test also maps more images than it leaves addresses for.
-WITH_ONE_THREAD = ("guest_test", "tracking_test", "chance_test")
 
 
 def check_text(tally: Tally) -> None:
@@ -46,8 +43,9 @@ def _tests_of(build: Build) -> list[ctests.Test]:
     if build == FUZZING:
         return [test for test in tests if "fuzzers" in test.labels]
     tests = [test for test in tests if "gtest" in test.labels or test.name == "sim_sanitized"]
-    # What only computes has one thread.
-    return [test for test in tests if build != THREAD or not (test.computes or test.program in WITH_ONE_THREAD)]
+    # What only computes has one thread. Tests of guests have no other but one that disposes of a dead guest, and
+    # some map more images than the thread sanitizer leaves addresses for.
+    return [test for test in tests if build != THREAD or not (test.computes or "guests" in test.labels)]
 
 
 def build_instrumented(tally: Tally, build: Build) -> list[Job]:
