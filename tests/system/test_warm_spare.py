@@ -15,6 +15,16 @@ WARM_JOIN = "The joiner is warm"
 EVICTION = "Taking over in epoch|Without a backup in epoch"
 
 
+def stop_until_evicted(lab, loser, survivor):
+    """Returns the pid of its replica, which is still stopped."""
+    replica = lab.state().nodes[loser].process[0]
+    os.kill(replica, signal.SIGSTOP)
+    give_up_at = time.monotonic() + 5
+    while not re.search(EVICTION, lab.log(survivor)) and time.monotonic() < give_up_at:
+        time.sleep(0.005)
+    return replica
+
+
 class WarmSpare(SystemTest):
     verifies = False
 
@@ -104,12 +114,7 @@ class WarmSpare(SystemTest):
                 before = lab.status()
                 loser = before[role]
                 self.take_away(lab, "kill", spare)
-                replica = lab.state().nodes[loser].process[0]
-                os.kill(replica, signal.SIGSTOP)
-                give_up_at = time.monotonic() + 5
-                while not re.search(EVICTION, lab.log(before[other])) and time.monotonic() < give_up_at:
-                    time.sleep(0.005)
-                os.kill(replica, signal.SIGCONT)
+                os.kill(stop_until_evicted(lab, loser, before[other]), signal.SIGCONT)
                 lab.wait_for("the standby", lambda now: now["epoch"] > before["epoch"] and now["backup"] == loser)
                 after = self.wait_for_twin(lab)
                 self.assertIn(WARM_JOIN, lab.log(before[other]))
@@ -157,12 +162,32 @@ class VerifiedWarmSpare(WarmSpare):
         return status
 
 
+class LateNews(SystemTest):
+    cores = 4
+
+    def test_a_primary_that_finds_its_link_reset_before_it_hears_of_its_eviction_still_joins_as_warm(self):
+        lab = self.start_lab(fill=True, spares=1, keeper=True, set=["service.when_alone=pause"])
+        with Load(lab, **LOAD, max_stall_ms=None):
+            before = lab.wait_warm(20)
+            [spare] = set(before["machines"]) - {before["primary"], before["backup"]}
+            state = lab.state()
+            etcd = [state.nodes[member].process for member in state.members]
+            lab.fault(f"kill {spare}")
+            replica = stop_until_evicted(lab, before["primary"], before["backup"])
+            processes.send(etcd, signal.SIGSTOP)
+            os.kill(replica, signal.SIGCONT)
+            time.sleep(0.1)
+            processes.send(etcd, signal.SIGCONT)
+            lab.wait_for("the standby", lambda now: now["protected"] and now["backup"] == before["primary"], 20)
+            self.assertIn(WARM_JOIN, lab.log(before["backup"]))
+
+
 class ColdSpare(SystemTest):
     cores = 4
 
     def test_a_replica_whose_place_was_taken_keeps_nothing_of_the_image(self):
         cards_kib = 128 << 10
-        lab = self.start_lab(cards=1 << 19, fill=True, spares=1, keeper=True, set=["machine.warm_spare=false"])
+        lab = self.start_lab(cards=1 << 19, fill=True, spares=1, set=["machine.warm_spare=false"])
         backup = lab.status()["backup"]
         pid, _ = processes.family(lab.state().nodes[backup].process)[0]
 

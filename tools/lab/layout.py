@@ -35,6 +35,8 @@ def address(node, network):
     """A machine's or an etcd member's address on a network. On the front, only VRRP uses it."""
     if node in MEMBERS:
         return f"198.18.2.{MEMBERS.index(node) + 1}"
+    if node == KEEPER and network == ARBITER:
+        return "198.18.2.9"
     index = int(node[1:]) - 1 if node[1:] else MACHINE_NAMES.index(node)
     if network == FRONT:
         return f"198.18.0.{index + 101}"
