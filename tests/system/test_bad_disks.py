@@ -113,7 +113,7 @@ class DeadDisks(BadDiskTest):
         self.crash_after_the_strike(lab, count)
 
     def test_not_even_while_the_spare_is_off(self):
-        lab, count = self.start_counter(spares=1)
+        lab, count = self.start_counter(spares=1, keeper=True)
         before = lab.wait_warm(PROTECTED_WITHIN_S)
         [spare] = set("abc") - {before["primary"], before["backup"]}
         lab.fault(f"kill {spare}")

@@ -107,7 +107,7 @@ class Restart(RestartTest):
                 while client.sendall(b"1") or client.recv(100):
                     pass
 
-        lab = self.start(obliging.COMMAND, spares=1)
+        lab = self.start(obliging.COMMAND, spares=1, keeper=True)
         before, client = lab.wait_warm(30), self.connect(lab, timeout_s=20)
         [spare] = set("abc") - {before["primary"], before["backup"]}
         lab.fault(f"kill {spare}")
@@ -117,7 +117,7 @@ class Restart(RestartTest):
         self.assertEqual(ask(self.connect(lab, timeout_s=20), "1"), 1)
 
     def test_it_ends_a_hang_of_both_twins_and_the_new_server_is_protected_like_any(self):
-        lab = self.start(obliging.COMMAND, spares=1)
+        lab = self.start(obliging.COMMAND, spares=1, keeper=True)
         client = self.open_ledger(lab)
         self.debit(client, range(20))
         self.assertIsNone(ask(client, "globals().update(lock=threading.Lock())"))
