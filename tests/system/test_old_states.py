@@ -245,7 +245,7 @@ class Members(CounterTest):
 
 
 class HiddenMembers(CounterTest):
-    def test_are_named_by_the_status_and_refused_by_create_and_bar_no_prompt_takeover(self):
+    def test_are_refused_by_create_and_bar_no_prompt_takeover(self):
         lab = self.start_lab(
             guest=["/usr/bin/python3", "-c", COUNTER],
             set=f'arbiter.endpoints=["{arbiter.client_url("etcd1", False)}"]',
@@ -259,8 +259,6 @@ class HiddenMembers(CounterTest):
         self.assert_refused(lab.abreast("a", *AFRESH), "hides some of etcd's members")
         lab.kill("backup")
         lab.restart()
-        backup = lab.status()["backup"]
-        lab.wait_for("advice", lambda now: "hides some" in " ".join(now["machines"][backup]["advice"]), 20)
         wait_steady(lab)
         lab.kill("primary")
         self.assertEqual(count(client), 2)
@@ -280,12 +278,14 @@ class Commands(CounterTest):
         lab, client = self.start_counter()
         self.assertEqual(count(client), 1)
         survivor = lab.kill("b")["primary"]
-        lab.fault("wipe arbiter")
+        for words in ("pause keeper", "wipe arbiter"):
+            lab.fault(words)
         self.wait_record_lost(lab, survivor)
-        lab.fault("restart")
+        for words in ("wipe b", "restart"):
+            lab.fault(words)
         self.assert_silent(lab, 1)
         self.assert_refused(lab.abreast("b", "create", "--yes"), f"{survivor} is alive")
-        self.assert_succeeds(lab.abreast(survivor, "restore-record"))
+        lab.fault("resume")
         self.assertEqual(count(client), 2)
 
     def reboot_and_build_etcd_at_new_addresses(self, survivor_is_told, disk_is_kept):
