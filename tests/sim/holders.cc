@@ -59,4 +59,8 @@ void Holders::before_loss(const Host& host) {
   robbed_.insert(host.index());
 }
 
+void Holders::has_also_lost(const Host& host, const GuestMemory& image) {
+  pasts_.at(host.index()).wholes.push_back(image);
+}
+
 }  // namespace abreast::sim

@@ -20,6 +20,7 @@ class Holders {
   void check(uint16_t port, const HasSegment& has_segment);
   // Just before a fault takes its disk, or without storage its guest or its process.
   void before_loss(const Host& host);
+  void has_also_lost(const Host& host, const GuestMemory& image);
   void on_protected() { robbed_.clear(); }
   // Since the service was last protected. With one, P8 holds the state to be safe.
   size_t machines_robbed() const { return robbed_.size(); }

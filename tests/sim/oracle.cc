@@ -85,7 +85,8 @@ Host* Oracle::holder(const replica::Member& member) const {
 bool Oracle::can_recover() const {
   const auto lives = [](const Host* host) { return host != nullptr && !host->is_spare(); };
   // Until all three seats are taken, one that is lost leaves no majority.
-  const bool has_majority = holders_.machines_robbed() <= (was_protected_ ? 1 : 0);
+  const bool may_lose_one = was_protected_ || world_.scenario.weather != Weather::kOverlapping;
+  const bool has_majority = holders_.machines_robbed() <= (may_lose_one ? 1 : 0);
   return lives(primary()) || (has_majority && (lives(backup()) || has_begun()));
 }
 

@@ -87,7 +87,7 @@ void ScriptedEnvironment::step_seat() {
   if (keeper == nullptr || !keeper->promise_) return;
   const store::Term& promised = keeper->promise_->term;
   kept_.state = store::KeptStatus::State::kKeeping;
-  if (!unkept_) return;
+  if (!unkept_ || tail_held) return;
   if (*unkept_ < store::Position{promised.restoration, promised.epoch, 0}) {
     kept_.state = store::KeptStatus::State::kRefused;
     return;

@@ -57,6 +57,7 @@ class ScriptedEnvironment : public replica::Environment {
   bool arbiter_cut = false;
   bool keeper_cut = false;    // both ways, between this machine and the keeper
   bool promise_held = false;  // on its way to the disk
+  bool tail_held = false;     // on its way to the keeper
   std::optional<Duration> guest_ran;
   std::optional<ScriptedArbiter> stray_arbiter;    // it answers in place of the pair's
   std::optional<uint64_t> forged_checkpoint;       // goes on the reports that this machine sends
@@ -69,10 +70,11 @@ class ScriptedEnvironment : public replica::Environment {
   std::deque<Buffer> frames_in;
   std::vector<wire::Segment> to_mounts;  // without their payloads
   std::vector<Buffer> frames_out;        // never shorten it: the pair keeps its place in it
-  std::vector<replica::ArbiterRequest> requests;  // asked, and not yet passed on
+  std::vector<replica::ArbiterRequest> requests;          // asked, and not yet passed on
   std::vector<std::pair<std::string, Buffer>> words_out;  // likewise, with their addresses
   std::deque<Buffer> words_in;
-  ScriptedEnvironment* keeper = nullptr;  // the one that start_keeping() has named, if it is reached
+  ScriptedEnvironment* keeper =
+      nullptr;  // the one that start_keeping() has named, if it is reached
   std::string keeper_address;
   std::vector<Time> captures;
   std::optional<std::set<uint64_t>> permits;  // the lineages that it may start: by default, any

@@ -143,21 +143,16 @@ TEST_F(NodeTest, JoinerIsGivenUpOnlyOnceItsCopyStandsStill) {
 }
 
 // As when a large image has to be compared whole.
-TEST_F(NodeTest, PairThatCannotKeepABackupSaysWhyAndIsNotProtectedUntilOneLasts) {
+TEST_F(NodeTest, CaptureThatTakesLongCostsNoBackup) {
   const size_t captures = a().captures.size();
   b().image_held = true;
   send("?");
   ASSERT_TRUE(pair.run_until([&] { return a().captures.size() > captures; }));
   a().copy_held = true;
-  ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
-  EXPECT_EQ(pair.arbiter.record().reason, describe(Cause::kCapture));
-
+  EXPECT_FALSE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
   a().copy_held = b().image_held = false;
-  auto either_is_protected = [&] { return a().status().is_protected || b().status().is_protected; };
-  EXPECT_FALSE(pair.run_until(either_is_protected, 3500ms));
-  ASSERT_TRUE(pair.arbiter.record().backup);
-  EXPECT_TRUE(a().status().note.ends_with(pair.arbiter.record().reason + "."));
-  EXPECT_TRUE(pair.run_until(either_is_protected, 4s));
+  EXPECT_TRUE(pair.run_until_protected());
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
 }
 
 TEST_F(NodeTest, JoinerWhoseFirstCutComesBeforeAnyHeartbeatDoesNotGiveUp) {

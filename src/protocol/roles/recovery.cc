@@ -277,8 +277,8 @@ std::optional<std::string> Recovery::own_flaw() const {
   if (!source_) return why_no_checkpoint();
   if (keepers_flaw_) return keepers_flaw_;
   const Record& record = record_.value();
-  if (const auto flaw = flaw_of(stored_state(), replica_.settings.name, record,
-                                seats_.own_word().stock.floor))
+  if (const auto flaw =
+          flaw_of(stored_state(), replica_.settings.name, record, seats_.own_word().stock.floor))
     return "This machine's " + *flaw;
   if (!source_->plan && !replay_.value().damage().empty() && !is_revival())
     return "This machine's is damaged: " + replay_->damage();
@@ -311,7 +311,10 @@ std::optional<std::string> Recovery::reason_to_wait() const {
       return fmt::format("The service is down. Waiting for {} to look at its disk.", word->name);
     if (word->stock.guest >= std::max(own, table.floor()))
       return fmt::format("{} has the service's state, but is not writing to etcd.", word->name);
-    if (word->stock.offer > own || (word->stock.offer == own && word->name < table.own.name)) {
+    // The last primary has the trial of whatever crashed its server.
+    const bool goes_first = table.own.name != record.primary.name &&
+                            (word->name == record.primary.name || word->name < table.own.name);
+    if (word->stock.offer > own || (word->stock.offer == own && goes_first)) {
       if (replica_.settings.stores && !needs_present_guest()) replica_.environment.preload_shadow();
       return fmt::format("The service is down. {} is bringing it back from its disk.", word->name);
     }
@@ -325,8 +328,8 @@ std::optional<std::string> Recovery::reason_to_wait() const {
   return std::nullopt;
 }
 
-// Any of them may show that this disk has been put back. Without seats there is no vote, so each must
-// be heard now.
+// Any of them may show that this disk has been put back. Without seats there is no vote, so each
+// must be heard now.
 std::optional<std::string> Recovery::silent_holder() const {
   const Table table = seats_.table();
   const Record& record = record_.value();
@@ -354,7 +357,8 @@ std::optional<std::string> Recovery::lack_of_second() const {
     names.push_back(seat.name);
   }
   return fmt::format(
-      "The service is down. It takes the word of {}, with its disk, that nothing is later than what "
+      "The service is down. It takes the word of {}, with its disk, that nothing is later than "
+      "what "
       "this machine has. Failing that, `abreast restore-record --revive` serves without it.",
       fmt::join(names, " or "));
 }

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kWelcomeComesWithin = 4s;
 constexpr Duration kDialEvery = 300ms;
-constexpr Duration kGuestParksWithin = 2s;
+constexpr Duration kGuestParksWithin = 1s;
 
 }  // namespace
 

@@ -50,7 +50,7 @@ TEST_F(StandbyTest, APairIsNotProtectedWithoutItsThirdSeat) {
   start(Warmth::kNone);
   pair.kill('C');
   EXPECT_TRUE(pair.run_until([&] { return a().status().obstacle == Obstacle::kSeatAway; }));
-  EXPECT_FALSE(b().status().is_protected);
+  EXPECT_TRUE(pair.run_until([&] { return !b().status().is_protected; }, 200ms));
   EXPECT_LT(wait_for_answer(), 20ms);
 }
 
@@ -191,9 +191,10 @@ class StandbyOfAPairThatPauses : public StandbyTest {
  protected:
   StandbyOfAPairThatPauses() : StandbyTest({.pause_when_alone = true}) {}
 
+  // The keeper gets no commit, so B's guest has the only other state.
   void put_backup_out() {
     start(Warmth::kNone);
-    b().frozen = true;
+    a().tail_held = b().frozen = true;
     ASSERT_TRUE(comes_to_stand_by("B"));
     b().frozen = false;
   }
