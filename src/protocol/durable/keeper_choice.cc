@@ -36,8 +36,11 @@ void KeeperChoice::advance(const Record& record, std::span<const OtherSeat> seat
   if (present != nullptr && present->counts) watch(last_cut);
   const bool is_useless = present == nullptr || stands_still();
   if (other == nullptr && is_useless) other = leaver;
-  if (other != nullptr && (is_useless || present->is_leaving)) {
-    if (present != nullptr) changes_in_vain_ = std::min(changes_in_vain_ + 1, kMostDoublings);
+  // A voter doesn't count until it has seen the new record, so the loser may have been asked first.
+  const bool was_hasty = !is_useless && is_loser(*present) && kept_ == 0 && changes_in_vain_ == 0;
+  if (other != nullptr && (is_useless || was_hasty || present->is_leaving)) {
+    if (present != nullptr && is_useless)
+      changes_in_vain_ = std::min(changes_in_vain_ + 1, kMostDoublings);
     return start(*other, record, last_cut);
   }
   // A silent keeper would park the guest, which a pair can serve with as soon as its disk is back.
