@@ -453,7 +453,7 @@ void Faults::play_operator() {
   operator_comes_at_ = world_.now() + 200ms;
   for (const auto& each : world_.hosts) follow_note(*each);
   Host* host = world_.oracle->primary();
-  if (host == nullptr) host = world_.oracle->partner();
+  if (host == nullptr) host = world_.oracle->backup();
   if (host == nullptr && !world_.scenario.settings.stores) return;
   if (host != nullptr && host->status().record_lost) host->restore_record(true);
   // One that was left behind can't tell that it was, and keeps its state until it is restarted.

@@ -85,7 +85,8 @@ std::optional<std::vector<Seat>> with_newcomer(const Table& table, const Word& w
 bool keeps(const Table& table, const Seat& seat) {
   const auto end_of = [&](const Seat& some) {
     const Acquaintance* one = table.acquaintances.with_id(some.id);
-    return one != nullptr ? one->word->stock.tail.last() : store::Position{};
+    const store::Position end = one != nullptr ? one->word->stock.tail.last() : store::Position{};
+    return end.restoration == table.record.restoration ? end : store::Position{};
   };
   const store::Position end = end_of(seat);
   const auto ends_later = [&](const Seat& other) {

@@ -154,6 +154,7 @@ void Seats::compose(const Standing& standing) {
   stance.can_write = is_open_ && status.trouble.empty();
   stance.runs_guest = settings_.runs_guest;
   stance.is_stalled = is_stalled_ && standing.place == Place::kPrimary;
+  if (stance.is_stalled != 0) stalled_at_ = clocks_.now;
   stance.is_undecided = standing.is_undecided;
   stance.claim_has_vote = claim_ == Claim::kPromising || claim_ == Claim::kWon;
   stance.stores = settings_.stores;
@@ -308,7 +309,12 @@ bool Seats::needs_second() const {
   return settings_.mode != Mode::kSolo && !(record_ && record_->serves_alone);
 }
 
-Time Seats::backed_at() const { return has_promised_later() ? Time::min() : backed_at_; }
+// A seat that has heard it to be stalled may help a rival at once.
+Time Seats::backed_at() const {
+  return has_promised_later() || backed_at_ <= stalled_at_ ? Time::min() : backed_at_;
+}
+
+Time Seats::backed_until() const { return backed_at() + kBackingLasts; }
 
 bool Seats::counts(const std::string& name) const {
   const auto found = std::ranges::find(others_, name, &OtherSeat::name);
@@ -371,7 +377,8 @@ void Seats::survey() {
       other.can_keep = theirs.can_write != 0;
       other.is_leaving = theirs.is_leaving != 0;
       other.tail = one->word->stock.tail;
-      if (other.counts) backed_at_ = std::max(backed_at_, one->reached_at);
+      if (other.counts && theirs.claim.claimant == 0)
+        backed_at_ = std::max(backed_at_, one->reached_at);
       is_spoilt |= other.is_heard && theirs.record.lineage == stamp_.lineage &&
                    theirs.promised.is_beyond(stamp_);
       one_is_cold |= other.is_heard && theirs.may_vote() && theirs.memory == Memory::kCold;

@@ -88,6 +88,7 @@ class Seats {
   bool needs_second() const;
   // When a second seat last heard this machine, and still backed the record's epoch.
   Time backed_at() const;
+  Time backed_until() const;
   const std::vector<OtherSeat>& others() const { return others_; }
   bool counts(const std::string& name) const;
   bool hears_second() const;  // that could vote
@@ -145,6 +146,7 @@ class Seats {
   std::optional<Record> successor_;
   store::Position floor_;
   bool is_stalled_ = false;
+  Time stalled_at_ = Time::min();  // when it last said so
   bool has_gone_back_ = false;
 
   bool is_open_ = false;

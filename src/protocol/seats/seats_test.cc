@@ -78,7 +78,7 @@ TEST_F(SeatsTest, WithoutTheThirdSeatTheBackupYieldsToThePrimary) {
   all.kill('C');
   all['A'].seats.claim(kGuestOfEpoch1);
   all['B'].seats.claim(kGuestOfEpoch1);
-  all.run(300ms);
+  all.run(500ms);
   EXPECT_EQ(all['A'].seats.claim(), Claim::kWon);
   EXPECT_EQ(all['B'].seats.claim(), Claim::kAsking);
 }
@@ -104,11 +104,20 @@ TEST_F(SeatsTest, LoserCannotFenceAPrimaryThatIsWell) {
   EXPECT_EQ(all['B'].seats.claim(), Claim::kWon);
 }
 
+TEST_F(SeatsTest, NobodyHelpsARivalWhileItsBackingOfALonePrimaryLasts) {
+  all.cut('A', 'B');
+  ASSERT_EQ(all.claim('A', kGuestOfEpoch1), Claim::kWon);
+  all.take_over('A');
+  all.cut('A', 'C');
+  ASSERT_EQ(all.claim('B', kGuestOfEpoch1), Claim::kWon);
+  EXPECT_LT(all['A'].seats.backed_until(), all.clocks.now);
+}
+
 TEST_F(SeatsTest, GuestThatLacksAKeepersCommitIsStale) {
   leave_b_behind();
   all.kill('A');
   all.heal();
-  all.run(300ms);
+  all.run(500ms);
   EXPECT_EQ(all.claim('B', kGuestOfEpoch1), Claim::kStale);
   EXPECT_FALSE(all['C'].seats.has_promised_later());
   EXPECT_EQ(all.claim('B', kCommit), Claim::kWon);
@@ -119,7 +128,7 @@ TEST_F(SeatsTest, VoteCountsForNothingIfTheTailGrewBeforeThePromiseFencedIt) {
   ASSERT_EQ(all.claim('A', kGuestOfEpoch1), Claim::kWon);
   all.take_over('A');
   all.cut('A', 'C');
-  all.run(300ms);
+  all.run(500ms);
   all['C'].promise_held = true;
   ASSERT_EQ(all.claim('B', kGuestOfEpoch1), Claim::kAsking);
   all['C'].disk.holding.reach = store::Reach::only(kCommit);
@@ -143,7 +152,7 @@ TEST_F(SeatsTest, KeeperThatWasPutBackElectsNobodyUntilItHasHeardThePrimary) {
   all.run(100ms);
   all.kill('A');
   all['B'].standing.place = Place::kStandby;
-  all.run(300ms);
+  all.run(500ms);
   EXPECT_EQ(all.claim('B', kGuestOfEpoch1), Claim::kStale) << "it has learnt the floor";
 }
 
@@ -174,7 +183,7 @@ TEST_F(SeatsTest, WipedMachineDoesNotElectTheLoser) {
   all.kill('A');
   all.start('C');
   all.heal();
-  all.run(300ms);
+  all.run(500ms);
   EXPECT_EQ(all.claim('B', kGuestOfEpoch1), Claim::kAsking);
 }
 
@@ -221,14 +230,14 @@ TEST_F(SeatsTest, DamagedSeatBeginsAgain) {
 
 TEST_F(SeatsTest, ReplicaGoesOnWithoutAVoteOnlyIfBothOthersAreHeardToBeEmpty) {
   all.kill('B');
-  all.run(300ms);
+  all.run(500ms);
   all.start('C');
   EXPECT_EQ(all.claim('A', kGuestOfEpoch1), Claim::kAsking);
   all.start('B');
   all.run(100ms);
   ASSERT_EQ(all['A'].seats.claim(), Claim::kWon);
   all.take_over('A');
-  all.run(300ms);
+  all.run(500ms);
   EXPECT_TRUE(all['A'].seats.is_complete());
 }
 

@@ -126,6 +126,12 @@ bool is_proven_stale(const Table& table) {
 }
 
 bool primary_is_lost(const Table& table) {
+  const Acquaintance* machine = table.acquaintances.at(table.record.primary.address);
+  const bool may_speak = machine != nullptr && !table.record.backup &&
+                         table.acquaintances.silence_of(*machine) < kBackingLasts * 11 / 10 &&
+                         (!machine->word || (machine->word->stance.place == Place::kPrimary &&
+                                             machine->word->stance.is_stalled == 0));
+  if (may_speak) return false;
   const Word* primary = table.holder_of(Place::kPrimary);
   return (primary == nullptr || primary->stance.is_stalled != 0) &&
          table.holder_of(Place::kBackup) == nullptr;

@@ -15,6 +15,9 @@ namespace abreast::replica {
 
 // A claimant that is heard has this long to write the record, before its voter helps a rival.
 inline constexpr Duration kClaimantsTurn = 600ms;
+// A primary without a backup may speak for this long after a second seat has heard it. No answer
+// rests on that, but one machine at a time should have the service's address.
+inline constexpr Duration kBackingLasts = 400ms;
 
 // By those that this machine has heard since its start, in whatever life.
 Memory memory_by_hearing(const Table& table);
@@ -29,7 +32,7 @@ bool needs_vote(const Table& table);
 const Word* find_voter(const Table& table);  // or null
 bool is_proven_stale(const Table& table);
 
-// No replica of the record is heard to be well.
+// No replica of the record is heard to be well, and this seat's backing of one has run out.
 bool primary_is_lost(const Table& table);
 
 }  // namespace abreast::replica
