@@ -12,14 +12,14 @@ from support import Load, SystemTest
 
 LOAD = {"connections": 200, "rate": 2000, "hw_share": 0.001, "trickle": 20}
 WARM_JOIN = "The joiner is warm"
-EVICTION = "Taking over in epoch|Pairing anew in epoch"
+EVICTION = "Taking over in epoch|Without a backup in epoch"
 
 
 class WarmSpare(SystemTest):
     verifies = False
 
     def start_lab(self, **options):
-        return super().start_lab(fill=True, verify=self.verifies, **{"spares": 1} | options)
+        return super().start_lab(fill=True, verify=self.verifies, **{"spares": 1, "keeper": True} | options)
 
     def load(self, lab):
         return Load(lab, **LOAD)
@@ -36,6 +36,11 @@ class WarmSpare(SystemTest):
 
     def wait_for_twin(self, lab):
         return lab.wait_protected(20)
+
+    def take_away(self, lab, action, spare):
+        """Returns once the keeper has its seat, if it had one."""
+        lab.fault(f"{action} {spare}")
+        lab.wait_for("three seats", lambda now: now["protected"] and spare not in [it["name"] for it in now["seats"]], 20)
 
     def wait_for_lost_dials(self):
         """Or one could lose its SYN to each of two failovers, and so break the bound on stalls."""
@@ -78,7 +83,7 @@ class WarmSpare(SystemTest):
         lab = self.start_lab()
         with self.load(lab):
             spare = self.warm_spare(lab)
-            lab.fault(f"pause {spare}")
+            self.take_away(lab, "pause", spare)
             lab.kill("backup")
             lab.restart()
             time.sleep(1)
@@ -98,7 +103,7 @@ class WarmSpare(SystemTest):
                 spare = self.warm_spare(lab)
                 before = lab.status()
                 loser = before[role]
-                lab.fault(f"kill {spare}")
+                self.take_away(lab, "kill", spare)
                 replica = lab.state().nodes[loser].process[0]
                 os.kill(replica, signal.SIGSTOP)
                 give_up_at = time.monotonic() + 5
@@ -157,7 +162,7 @@ class ColdSpare(SystemTest):
 
     def test_a_replica_whose_place_was_taken_keeps_nothing_of_the_image(self):
         cards_kib = 128 << 10
-        lab = self.start_lab(cards=1 << 19, fill=True, spares=1, set=["machine.warm_spare=false"])
+        lab = self.start_lab(cards=1 << 19, fill=True, spares=1, keeper=True, set=["machine.warm_spare=false"])
         backup = lab.status()["backup"]
         pid, _ = processes.family(lab.state().nodes[backup].process)[0]
 
