@@ -260,7 +260,8 @@ void Host::note_sent(const replica::Message& message) {
              (std::holds_alternative<replica::Cut>(body) && message.checkpoint == 1)) {
     // What lacked room, a lease or a sync is sent again, but perhaps behind the next few batches'.
     bool joins = std::holds_alternative<replica::Cut>(body);
-    if (joins && (settings_.stores || process.full_at == world_.now() || !status().serving ||
+    const bool awaits_sync = joins && (settings_.stores || !status().keeper.empty());
+    if (joins && (awaits_sync || process.full_at == world_.now() || !status().serving ||
                   process.lease_regained_at >= process.cut_at)) {
       oracle.on_bytes_put_off();
     }
