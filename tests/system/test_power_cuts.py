@@ -367,12 +367,12 @@ class BackupWithoutStorage(PowerCutTest):
         self.cut_power(lab, protected=False)
         self.assertEqual((count(), before["protected"]), (2, False))
 
-    def test_it_answers_again_once_that_disk_is_back(self):
-        lab, count, before = self.start()
-        lab.fault("kill primary")
-        lab.wait_for("the note", lambda now: "has no storage" in now["machines"][before["backup"]]["note"])
-        lab.fault("restart")
-        self.assertEqual((count(), lab.status()["storage"]["disks_that_count"]), (2, [before["primary"]]))
+    def test_what_it_answers_meanwhile_outlasts_a_power_cut_on_that_disk_and_the_keepers(self):
+        lab, count, _ = self.start()
+        lab.kill("primary")
+        self.assertEqual(count(), 2)
+        self.cut_power(lab, protected=False)
+        self.assertEqual(count(), 3)
 
     def test_nor_does_a_spare_without_storage_give_that_disk_up(self):
         lab, count = self.start_counter(spares=1)
