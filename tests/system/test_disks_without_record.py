@@ -18,7 +18,7 @@ def note_of(status, machine):
 
 class DisksWithoutRecord(PowerCutTest):
     def wait_for_advice(self, lab, machine):
-        status = lab.wait_for("the note", lambda now: "restore-record" in note_of(now, machine), 20)
+        status = lab.wait_for("the note", lambda now: "abreast restore" in note_of(now, machine), 20)
         self.assertFalse(status["serving"])
         self.assertNotIn("abreast create", note_of(status, machine))
 
@@ -72,7 +72,7 @@ class DisksWithoutRecord(PowerCutTest):
         for words in (f"wipe {before['primary']},k", *faults, "restart"):
             lab.fault(words)
         for machine in "ab":
-            lab.wait_for("the note", lambda now: "restore-record" in note_of(now, machine), 20)
+            lab.wait_for("the note", lambda now: "abreast restore" in note_of(now, machine), 20)
         refused = lab.abreast(before["backup"], "restore-record")
         self.assertEqual(refused.returncode, 1)
         self.assertIn("--revive", refused.stderr)
