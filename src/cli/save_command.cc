@@ -61,7 +61,8 @@ Evidence gather_evidence(const config::Config& config) {
   std::ranges::move(census.spares, std::back_inserter(census.holders));
   if (census.own) census.holders.push_back(*census.own);
   for (const replica::Testimony& each : census.holders) {
-    const replica::Record theirs = each.record.value_or(each.latest_seen.value_or(replica::Record{}));
+    const replica::Record theirs =
+        each.record.value_or(each.latest_seen.value_or(replica::Record{}));
     known.push_back(theirs);
     if (theirs.lineage == evidence.record.lineage)
       evidence.floor = std::max(evidence.floor, each.floor);

@@ -6,8 +6,9 @@ replica::ArbiterReply ScriptedArbiter::answer(const replica::ArbiterRequest& req
   using Kind = replica::ArbiterRequest::Kind;
   using Outcome = replica::ArbiterReply::Outcome;
   if (request.kind == Kind::kRead) return {request.id, Outcome::kDone, text, version};
-  const bool writes =
-      request.kind == Kind::kCreate ? !text : request.kind == Kind::kSwap && text == request.expected;
+  const bool writes = request.kind == Kind::kCreate
+                          ? !text
+                          : request.kind == Kind::kSwap && text == request.expected;
   if (writes) {
     text = request.next;
     ++version;

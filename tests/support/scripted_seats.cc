@@ -42,7 +42,8 @@ ScriptedSeats::ScriptedSeats() : record{.lineage = 7, .primary = {"A", "A"}} {
 }
 
 void ScriptedSeats::start(char name, store::KeeperStatus disk) {
-  machines_[name] = std::make_unique<ScriptedSeat>(name, ++boots_, unused_, clocks, std::move(disk));
+  machines_[name] =
+      std::make_unique<ScriptedSeat>(name, ++boots_, unused_, clocks, std::move(disk));
   machines_[name]->seats.follow(record);
 }
 

@@ -83,7 +83,7 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
   Told outcome = reply.outcome == Outcome::kDone      ? Told::kDone
                  : reply.outcome == Outcome::kRefused ? Told::kRefused
                                                       : Told::kUnknown;
-  return {id, outcome, std::move(reply.value), reply.version, std::move(reply.error),
+  return {id,           outcome, std::move(reply.value), reply.version, std::move(reply.error),
           reply.is_late};
 }
 

@@ -84,9 +84,9 @@ void ArbiterSession::keep_seats() {
 void ArbiterSession::advance(Duration interval) {
   std::erase_if(unanswered_,
                 [&](const auto& entry) { return entry.second.at + kForgetAfter < clocks_.now; });
-  const bool may_write =
-      overrules_ ? stage_ != Stage::kClaiming
-                 : trust() == Trust::kSound || (trust() == Trust::kBehind && seats_.may_restore_record());
+  const bool may_write = overrules_ ? stage_ != Stage::kClaiming
+                                    : trust() == Trust::kSound || (trust() == Trust::kBehind &&
+                                                                   seats_.may_restore_record());
   if (trust() != Trust::kSound) interval = std::min(interval, kLookEveryWhileUnsound);
   if (may_write && (is_writing() || (wanted_since_ && !swapping())))
     interval = unanswered_.empty() ? kRetryAfter : kOvertakeAfter;
@@ -178,8 +178,10 @@ void ArbiterSession::meet_later(const Record& record) {
   const bool is_by_seats =
       record.lineage == record_.lineage && record.restoration == record_.restoration;
   const bool was_partners = record.lineage == record_.lineage && record_.names(record.primary);
-  if (is_by_seats || was_partners || record.names(self_) || state_ == store::Position{})
-    return adopt(record);
+  const bool has_told_nobody =
+      state_ == store::Position{} ||
+      (record_.epoch == 1 && record_.seats.size() == 1 && seats_.needs_second());
+  if (is_by_seats || was_partners || record.names(self_) || has_told_nobody) return adopt(record);
   if (rival_ && !record.is_later_than(*rival_)) return;
   if (!rival_) environment_.log("An operator has had the service go on without this replica.");
   rival_ = record;

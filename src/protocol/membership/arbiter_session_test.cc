@@ -28,7 +28,8 @@ class ArbiterSessionTest : public ::testing::Test {
   void claim() {
     session.swap(session.with_only(kUs, ""));
     while (environment.seats.claim() != Seats::Claim::kWon) advance();
-    std::erase_if(environment.requests, [](const auto& each) { return each.next == each.expected; });
+    std::erase_if(environment.requests,
+                  [](const auto& each) { return each.next == each.expected; });
   }
   bool we_are_alone() const { return session.record().primary == kUs && !session.record().backup; }
   // The session's next request, which nobody has seen yet.

@@ -56,8 +56,8 @@ struct Seat {
 struct Record {
   uint64_t lineage = 0;      // drawn when an operator creates the record
   uint64_t restoration = 0;  // counts the times that an operator has revived a state
-  // Rises, perhaps by more than one, with each claim. At 0 nobody has served yet, and `primary` names
-  // only the machine that may start empty.
+  // Rises, perhaps by more than one, with each claim. At 0 nobody has served yet, and `primary`
+  // names only the machine that may start empty.
   uint64_t epoch = 0;
   Member primary;
   std::optional<Member> backup;
@@ -80,7 +80,7 @@ struct Record {
     return primary == member || backup == member || stands_by(member);
   }
   const Disk* disk_of(const std::string& machine) const;  // or null
-  const Seat* seat_with(uint64_t id) const;              // likewise
+  const Seat* seat_with(uint64_t id) const;               // likewise
   // These two give addresses by names. The holders are those whose word a cold start needs.
   std::map<std::string, std::string> holders() const;
   std::map<std::string, std::string> machines() const;

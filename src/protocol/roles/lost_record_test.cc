@@ -157,8 +157,8 @@ TEST_P(LostRecordTest, StaleReplicaWithAnArbiterOfItsOwnJoinsTheLivingOne) {
 
 TEST_P(LostRecordTest, SwitchoverThatMeetsTheLossKeepsItsConnections) {
   ASSERT_EQ(a().node().request_switchover(), std::nullopt);
-  ASSERT_TRUE(
-      pair.run_until([&] { return a().node().switchover().state() == Switchover::State::kPaused; }));
+  ASSERT_TRUE(pair.run_until(
+      [&] { return a().node().switchover().state() == Switchover::State::kPaused; }));
   forget();
   ASSERT_TRUE(pair.run_until([&] { return b().status().role == "primary"; }));
   ASSERT_TRUE(pair.run_until_protected());
@@ -231,7 +231,8 @@ TEST_F(OtherHistoryTest, RecordOfAStrangerIsReplacedOnlyOnAnOperatorsWordAndNoth
 }
 
 TEST_F(OtherHistoryTest, PairOutlivesASnapshotOfItsMachinesPast) {
-  pair.arbiter.write({.lineage = 5, .epoch = 9, .primary = {"A", "A", 9}, .backup = {{"B", "B", 9}}});
+  pair.arbiter.write(
+      {.lineage = 5, .epoch = 9, .primary = {"A", "A", 9}, .backup = {{"B", "B", 9}}});
   pair.run(1s);
   EXPECT_EQ(pair.arbiter.record().lineage, 77U);
   EXPECT_TRUE(pair.run_until_protected());

@@ -687,11 +687,11 @@ TEST_F(NodeTest, BackupThatIsUnfitKeepsItsStateUntilTheRecordHasChanged) {
   EXPECT_EQ(ask("x"), "x");
 }
 
-TEST_F(NodeTest, LoneReplicaThatLosesItsGuestStopsAndDoesNotStartEmpty) {
+TEST_F(NodeTest, LoneReplicaThatLosesItsGuestDoesNotStartEmpty) {
   pair.kill('B');
   pair.run(300ms);
   a().node().on_guest_lost("exited");
-  EXPECT_TRUE(a().failure);
+  EXPECT_FALSE(serves_within('A', 2s));
   pair.restart('A');
   pair.restart('B');
   EXPECT_FALSE(serves_within('A', 2s) || serves_within('B', 2s));
@@ -735,7 +735,7 @@ TEST_F(NodeTest, ReplacedPrimaryIsRevivedOnlyIfConfirmedAndReleasesNothingThatIt
 }
 
 TEST_F(NodeTest, PrimaryWhoseRevivalIsUnansweredDoesNotServeWithItsOldBackup) {
-  b().frozen = a().keeper_cut = true;
+  b().frozen = a().keeper_cut = b().keeper_cut = true;
   pair.run(1s);
   pair.arbiter = {};
   pair.run(1s);
@@ -832,6 +832,7 @@ Duration wait_to_join_after_power_cut(std::vector<Disk> disks) {
   EXPECT_TRUE(pair.run_until_protected());
   Record record = pair.arbiter.record();
   record.disks = std::move(disks);
+  ++record.revision;
   pair.kill('A');
   pair.restart('B');
   pair.arbiter.write(record);

@@ -224,7 +224,8 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     start_empty(record, version);
   } else if (record.epoch == 0 && names_us) {
     set_note(
-        "This machine has no permit to start the service empty. If etcd has been rolled back, start "
+        "This machine has no permit to start the service empty. If etcd has been rolled back, "
+        "start "
         "the other machines. If none has the state, `abreast create --discard-state` gives a new "
         "permit.");
   } else if (names_us && record.standby) {

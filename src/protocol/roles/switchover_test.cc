@@ -154,7 +154,8 @@ TEST_F(SwitchoverTest, ExchangesThePlacesAsSoonAsTheLastCheckpointIsInstalled) {
   pair.run(20ms);
   EXPECT_EQ(pair.arbiter.record().epoch, 1U);
   b().install_held = false;
-  pair.run(5ms);
+  constexpr Duration kVoteAndBothPromisesTake = 6ms;  // in steps
+  pair.run(5ms + kVoteAndBothPromisesTake);
   EXPECT_EQ(a().status().role, "backup");
   EXPECT_EQ(ask("?"), "B");
   EXPECT_EQ(pair.arbiter.record().epoch, 2U);

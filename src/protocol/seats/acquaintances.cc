@@ -31,8 +31,8 @@ Acquaintances::News Acquaintances::on_word(Word word, bool is_understood) {
   if (hears_us && word.heard.round > round_) return News::kGoneBack;
   one.called_at = clocks_.awake;
   const bool is_new_life = word.own.life != one.to_echo.life;
-  if (!is_new_life && std::tie(word.own.round, word.own.sent_ns) <
-                          std::tie(one.to_echo.round, one.to_echo.sent_ns))
+  if (!is_new_life &&
+      std::tie(word.own.round, word.own.sent_ns) < std::tie(one.to_echo.round, one.to_echo.sent_ns))
     return News::kNothing;
   one.to_echo = word.own;
   one.record = word.stance.record;

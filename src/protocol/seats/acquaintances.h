@@ -14,13 +14,13 @@ inline constexpr Duration kWordEvery = 20ms;
 inline constexpr Duration kSeatIsSilentAfter = 200ms;  // longer than a hiccup
 
 struct Acquaintance {
-  std::optional<Word> word;        // the last that counted, since this process began
-  Time heard_at{};                 // by the awake clock: when that came, or this entry was made
-  Time reached_at = Time::min();   // when the word that it echoes was sent
-  Time claiming_since{};           // by the awake clock
-  Echo to_echo;                    // of its latest word, whether or not that counted
-  Stamp record;                    // likewise
-  Time called_at{};                // likewise, by the awake clock
+  std::optional<Word> word;       // the last that counted, since this process began
+  Time heard_at{};                // by the awake clock: when that came, or this entry was made
+  Time reached_at = Time::min();  // when the word that it echoes was sent
+  Time claiming_since{};          // by the awake clock
+  Echo to_echo;                   // of its latest word, whether or not that counted
+  Stamp record;                   // likewise
+  Time called_at{};               // likewise, by the awake clock
 };
 
 class Acquaintances {

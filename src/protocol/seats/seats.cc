@@ -252,7 +252,8 @@ void Seats::pursue_claim() {
     stance.claim.epoch = std::max(stance.claim.epoch, is_used ? stance.promised.epoch + 1 : first);
     const Word* voter = stance.may_vote() ? find_voter(table()) : nullptr;
     voters_seat_ = voter != nullptr ? voter->stance.seat_id : 0;
-    if (voter != nullptr || authority_ != Authority::kVote || !needs_vote(table())) claim_ = Claim::kPromising;
+    if (voter != nullptr || authority_ != Authority::kVote || !needs_vote(table()))
+      claim_ = Claim::kPromising;
   }
   if (claim_ != Claim::kAsking && claim_ != Claim::kPromising) return;
   // A revival is bound by no promise, and makes none: it may come to nothing. It needs only a seat.

@@ -55,11 +55,11 @@ Memory memory_by_hearing(const Table& table) {
   // A primary that has lived on knows all that its keeper could tell.
   const Acquaintance* primary = table.acquaintances.named(record.primary.name);
   const bool has_lived_on = primary != nullptr && primary->word->stance.place == Place::kPrimary;
-  const bool has_heard_holders =
-      has_heard(record.primary.name) && (!record.backup || has_heard(record.backup->name)) &&
-      std::ranges::all_of(record.seats, [&](const Seat& seat) {
-        return !seat.keeps || has_lived_on || has_heard(seat.name);
-      });
+  const bool has_heard_holders = has_heard(record.primary.name) &&
+                                 (!record.backup || has_heard(record.backup->name)) &&
+                                 std::ranges::all_of(record.seats, [&](const Seat& seat) {
+                                   return !seat.keeps || has_lived_on || has_heard(seat.name);
+                                 });
   return has_heard_holders ? Memory::kCold : Memory::kInDoubt;
 }
 
