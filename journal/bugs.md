@@ -10,7 +10,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 3 | [A crawling primary dropped its healthy backup, if the server had work on a timer](bug-03-a-crawling-primary-dropped-its-backup.md) | fixed |
 | 4 | [A primary whose machine stuttered never yielded, and dropped its healthy backup](bug-04-a-stuttering-primary-dropped-its-backup.md) | fixed |
 | 5 | [With a long guest timeout, a primary whose guest was frozen dropped its healthy backup](bug-05-a-frozen-primary-dropped-its-backup.md) | fixed |
-| 6 | [A deadlock on the primary alone was copied over its healthy twin](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md) | **open**, wholly or in part |
+| 6 | [A deadlock on the primary alone was copied over its healthy twin](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md) | [a limit](a-servers-own-bug-costs-no-more-than-on-linux.md) |
 | 7 | [A healthy backup was dropped for a false alarm, again and again](bug-07-false-alarms-cost-the-backup-again-and-again.md) | **open**, wholly or in part |
 | 8 | [A backup whose network card failed replaced its healthy primary](bug-08-a-backup-whose-card-failed-took-over.md) | fixed |
 | 9 | [A primary whose network passed ARP but not IP never yielded](bug-09-a-primary-whose-ip-was-filtered-stayed.md) | **open**, wholly or in part |
@@ -297,8 +297,8 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 635 | [A hung disk leaked memory](bug-635-a-hung-disk-leaked-memory.md) | fixed |
 | 636 | [Swapped disks could not be revived](bug-636-swapped-disks-could-not-be-revived.md) | fixed |
 | 670 | [Node copied patched code, and crashed on both machines](bug-670-node-copied-patched-code.md) | fixed |
-| 671 | [Sendfile read a stale volume](bug-671-sendfile-read-a-stale-volume.md) | **open**, wholly or in part |
-| 672 | [A gathered append was torn](bug-672-a-gathered-append-was-torn.md) | **open**, wholly or in part |
+| 671 | [Sendfile read a stale volume](bug-671-sendfile-read-a-stale-volume.md) | [a limit](the-mounts-contract.md) |
+| 672 | [A gathered append was torn](bug-672-a-gathered-append-was-torn.md) | [a limit](the-mounts-contract.md) |
 | 673 | [A volume that the unit hid started empty](bug-673-a-hidden-volume-started-empty.md) | fixed |
 | 674 | [A disk that was mounted late hid the volume](bug-674-a-late-disk-hid-the-mount.md) | fixed |
 | 675 | [A deaf primary freed a sound machine's locks](bug-675-a-deaf-primary-freed-locks.md) | fixed |
@@ -319,9 +319,9 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 777 | [Renamed machines could not be revived](bug-777-renamed-machines-could-not-be-revived.md) | fixed |
 | 778 | [An old order to stop was obeyed again](bug-778-an-old-order-to-stop-was-obeyed-again.md) | fixed |
 | 640 | [A fork after a deploy ended both replicas](bug-640-a-fork-after-a-deploy-ended-both-replicas.md) | fixed |
-| 641 | [A build that died of its first request was kept](bug-641-a-build-that-died-of-its-first-request-was-kept.md) | **open**, wholly or in part |
+| 641 | [A build that died of its first request was kept](bug-641-a-build-that-died-of-its-first-request-was-kept.md) | [a limit](a-servers-own-bug-costs-no-more-than-on-linux.md) |
 | 642 | [A deployed flaw had no way back](bug-642-a-deployed-flaw-had-no-way-back.md) | fixed |
-| 643 | [A reload ended the server](bug-643-a-reload-ended-the-server.md) | **open**, wholly or in part |
+| 643 | [A reload ended the server](bug-643-a-reload-ended-the-server.md) | [a limit](a-servers-own-bug-costs-no-more-than-on-linux.md) |
 | 644 | [A key with a passphrase crashed every replica](bug-644-a-key-with-a-passphrase-crashed-every-replica.md) | fixed |
 | 645 | [A deploy renumbered files](bug-645-a-deploy-renumbered-files.md) | fixed |
 | 646 | [A failed restart claimed success](bug-646-a-failed-restart-claimed-success.md) | fixed |
@@ -346,7 +346,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 665 | [A key with a byte order mark was refused](bug-665-a-key-with-a-byte-order-mark-was-refused.md) | fixed |
 | 750 | [Threads that stream hold a batch open](bug-750-threads-that-stream-hold-a-batch-open.md) | fixed |
 | 790 | [An endless job is copied](bug-790-an-endless-job-is-copied.md) | fixed |
-| 791 | [A state that every request crashes is kept](bug-791-a-state-that-every-request-crashes-is-kept.md) | **open**, wholly or in part |
+| 791 | [A state that every request crashes is kept](bug-791-a-state-that-every-request-crashes-is-kept.md) | [a limit](a-servers-own-bug-costs-no-more-than-on-linux.md) |
 | 792 | [A wait for a handler passes for a deadlock](bug-792-a-wait-for-a-handler-passes-for-a-deadlock.md) | fixed |
 | 793 | [A hang at a descriptor is copied](bug-793-a-hang-at-a-descriptor-is-copied.md) | fixed |
 | 820 | [A mapping that grew in place missed another program's bytes](bug-820-a-grown-mapping-missed-appended-bytes.md) | fixed |
@@ -467,3 +467,10 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1150 | [A late summons leaves a slow primary alone](bug-1150-a-late-summons-leaves-a-slow-primary-alone.md) | **open**, wholly or in part |
 | 1162 | [In periodic mode, a caught fault can pass for a crash](bug-1162-a-caught-fault-can-pass-for-a-crash.md) | **open**, wholly or in part |
 | 1170 | [Any spare's word ended the wait for the pair's own](bug-1170-any-spare-could-vouch.md) | **open**, wholly or in part |
+| 1200 | [A grown mapping lost its stores](bug-1200-a-grown-mapping-lost-its-stores.md) | fixed |
+| 1202 | [A restart dropped the store of descriptors](a-servers-own-bug-costs-no-more-than-on-linux.md) | fixed |
+| 1203, 1204 | [A replay went by its machine's settings](a-replay-is-exact.md) | fixed |
+| 1205 | [A slow look-up of etcd's name was thrown away](bug-1205-a-look-up-was-thrown-away.md) | fixed |
+| 1206, 1210, 1212 | [Logs and volumes could not change, and `check` and `init` misled](data-belongs-in-a-volume.md) | fixed |
+| 1207 | [Slow disks showed in no metric](timing-what-answers-wait-for.md) | fixed |
+| 1208, 1209, 1213, 1214 | [Six things that the operator was told wrongly](bug-1208-six-false-words.md) | fixed |
