@@ -281,11 +281,10 @@ class OtherServers(DeployTest):
         self.assertEqual(new("INCR", "balance"), 903)
         self.assertEqual(new("CONFIG", "GET", "hz"), ["hz", "11"])
 
-    def test_redis_that_saves_only_as_it_ends_keeps_its_data(self):
+    def test_redis_with_the_examples_settings_keeps_every_key(self):
         lab = self.start(redis_server.command("--dir", str(self.root)))
         old = Connection(self.connect(lab, port=redis_server.PORT))
         self.assertEqual(old("INCRBY", "balance", 900), 900)
-        self.assertEqual(old("CONFIG", "SET", "shutdown-on-sigterm", "save"), "OK")
         self.deploy(lab, [], "--yes")
         self.assertEqual(Connection(self.connect(lab, port=redis_server.PORT))("INCR", "balance"), 901)
 
