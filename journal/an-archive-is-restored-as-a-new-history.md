@@ -30,3 +30,13 @@ For the same reason a primary now makes no checkpoint before the batch that revi
 ## What is left
 
 If etcd refuses the last swap, the restored files stay in the store's folder, unused. An archive can be restored only by a release that can host the runtime in it.
+
+## The processor that an archive needs
+
+Outside testing noted that without `cpuid_fault` an archive needs every feature of the processor that made it, and that nobody was told. The server may really be using them all, since nothing could hide them from it.
+
+| option | |
+|---|---|
+| Have `init` hide all that is not portable. | Without the trap that is only a promise. A JVM would use AVX-512 all the same, and a backup that lacks it would be let in, and crash. |
+| Patch each `CPUID` in the loaded code, as the input log does `RDRAND`. | The true fix, and not built. It changes the code of every guest on such machines, and still needs the fallback for code that comes later. |
+| **`save` names the features beyond the portable ones.** | Chosen for now. The operator learns it at the first backup, and not at the first restore. |

@@ -9,6 +9,7 @@
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/signs_of_life.h"
+#include "guest/features.h"
 #include "io/disk/abandoned.h"
 #include "io/disk/open_files.h"
 #include "io/disk/ring_thread.h"
@@ -204,6 +205,16 @@ class Draft {
   std::string path_ = archive_.string() + kMark + "XXXXXX";
 };
 
+// On the day of a restore it would be too late to learn that.
+void name_rare_features(const replica::ServiceDescription& service) {
+  std::set<std::string> rare = service.fingerprint.features_used;
+  guest::for_each_feature(guest::features_where([](auto& each) { return each.portable; }),
+                          [&](const guest::Feature& each) { rare.erase(std::string(each.name)); });
+  if (rare.empty()) return;
+  fmt::print("It can be restored only on a processor that has {}. See \"Twins\" in guests.md.\n",
+             fmt::join(rare, ", "));
+}
+
 void save(const config::Config& config, const fs::path& archive, bool even_if_stale) {
   const config::StorageKey key = config::load_storage_key(config.storage);
   // What clients were told before this, the disk has from now on.
@@ -220,6 +231,7 @@ void save(const config::Config& config, const fs::path& archive, bool even_if_st
   draft.publish();
   fmt::print("Saved the state of {} in {}. Only this service's storage key can read it.\n",
              time_of(found.mark), archive.string());
+  name_rare_features(service_in(found.description));
 }
 
 }  // namespace

@@ -54,6 +54,13 @@ class Archives(FaultTest):
     def end_replicas(self, lab):
         lab.output_of("a", "stop", "--yes")
 
+    def test_save_names_the_processors_features_that_not_every_machine_has(self):
+        lab, _ = self.start_counter(set=["guest.processor=native"])
+        rare = {"clflushopt", "xsavec", "sha_ni", "avx512f"} & set(Path("/proc/cpuinfo").read_text().split())
+        named = self.save(lab, "a").stdout.replace(",", "").replace(".", "").split()
+        self.assertLessEqual(rare, set(named))
+        self.assertNotIn("avx2", named)
+
     def test_one_saved_while_clients_are_served_has_all_that_they_had_been_told(self):
         lab, client = self.start_counter()
         with Repeating(lambda number: self.assertEqual(ask(client, "next(numbers)"), number + 1)) as counting:
