@@ -55,3 +55,9 @@ A request that reads much pays a fault for each page: in outside testing, one th
 
 **The old runtime.** Only the guest can drop its own mapping of a page: `process_madvise` takes no `MADV_DONTNEED` for another process. That comes from the manual, and was not tried. Such a state still runs, and [a deploy](../docs/upgrading.md#taking-the-new-runtime) gives it the new runtime.
 With 512 MiB and 20 miscompares a second its p99 was 268 ms. `test_nor_does_a_runtime_that_is_too_old_to_unmap_its_pages_slow_the_clients` in [test_overload.py](../tests/system/test_overload.py) is expected to fail. A patch makes the host take its runtime for the old one.
+
+## The end: it is named, and not called protected
+
+Nothing can make that runtime track its writes, and a store that has it must still open. So where a machine would have to compare such a state whole, `check` warns, and the status has the obstacle `old_runtime` until a deploy.
+To refuse to run it would leave no way to deploy. Only the status says so, and not `Node`, so a switchover to a newer kernel still works. Each machine speaks for its own kernel.
+The test of the p99 above is replaced by `test_but_a_runtime_that_is_too_old_to_unmap_its_pages_is_named_and_is_not_protected`.

@@ -8,4 +8,4 @@ Found by: a check of the operator's tools.
 
 **Fix.** The host lists that interface too, and widens those records as it reads them. The link's version had risen as well, so the two builds still can't pair, and the service is stopped for the upgrade.
 
-**Test.** [runtime_interface_test.cc](../src/io/launch/runtime_interface_test.cc), and [samples](../src/protocol/store/samples) of an input log and an archive that the earlier build wrote. [previous_release.py](../tests/system/previous_release.py) runs the real programs, and needs a build of that commit.
+**Test.** [old_runtimes_test.cc](../src/io/launch/old_runtimes/old_runtimes_test.cc), and [samples](../src/protocol/store/samples) of an input log and an archive that the earlier build wrote. [previous_release.py](../tests/system/previous_release.py) runs the real programs, and needs a build of that commit.

@@ -47,3 +47,15 @@ Four programs on two machines then appended by every kind of call, among writes 
 The tester of the first fix found that a lock that counts from `SEEK_END` went by the last known size too. The mount now reads each `fcntl` lock from its caller's memory, which costs a thread, and asks for the true size if it counts from the end. Linux still gives `EINVAL` by itself if the old size puts the start below 0. For `FIONREAD`, see [bug 671](bug-671-sendfile-read-a-stale-volume.md).
 
 **Tests.** In [test_mount_calls.py](../tests/system/test_mount_calls.py), `test_a_calls_own_flag_decides_whether_it_appends` and `test_a_lock_that_counts_from_the_end_counts_from_the_true_one` failed without their fixes. So did `test_so_does_that_of_a_call_by_aio` and the two of appends by `io_uring`. `test_io_uring_is_refused_nothing_where_no_end_is_in_doubt` holds the rule to its bounds.
+
+## The runtime of 0.1.0
+
+It ignores the condition, so the mount now refuses each write that would have carried one, with `EOPNOTSUPP`. `EAGAIN` would have programs try for ever. The mount has to learn which runtime it speaks to:
+
+| option | |
+|---|---|
+| The file server says what it can do, in its reply to the hello. | That of `b5dafe61` heeds the condition and says nothing, so its sound writes would be refused. |
+| Probe with a conditional write beyond the largest size, which the old one fails in another way. | It would show in the status as a call of the server's that was refused. |
+| **The replica says so in the tunnel.** | Chosen. It knows the runtime by its interface, and a mount sends nothing before a primary has spoken. An earlier mount ignores the message. |
+
+`test_with_the_runtime_of_0_1_0_it_is_refused_at_any_end_and_other_writes_work` has a patch make the host take its runtime for the old one.

@@ -11,13 +11,16 @@
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/machine_advice.h"
 #include "daemon/loop/settings.h"
+#include "io/dirty/tracked_image.h"
 #include "io/disk/open_files.h"
 #include "io/etcd/etcd_expiry.h"
 #include "io/launch/program.h"
 #include "io/launch/runtime_interface.h"
 #include "io/link/tls_context.h"
 #include "io/packet/interface.h"
+#include "protocol/durable/own_disk.h"
 #include "protocol/link/own_versions.h"
+#include "protocol/membership/obstacle.h"
 #include "protocol/store/survey.h"
 
 namespace abreast::cli {
@@ -64,21 +67,43 @@ std::optional<config::StorageKey> check_key(const config::Storage& storage, Warn
   return key;
 }
 
+// Nothing if there is no store, or no service. Throws Error.
+std::optional<store::Found> survey_store(const config::Config& config,
+                                         const config::StorageKey& key) {
+  if (std::error_code unknown; !exists(config.storage.folder, unknown)) return std::nullopt;
+  const auto record = daemon::read_record(config, daemon::kTryEachMember).record;
+  if (!record) return std::nullopt;
+  disk::OpenFiles segments = disk::OpenFiles::segments_in(config.storage.folder);
+  return store::survey(segments, key.bytes, record->lineage).found;
+}
+
 // A machine can join though its disk is empty or failing, or has only another service's state.
 void try_on_store(const config::Config& config, const config::StorageKey& key, Warnings& warnings) {
   const config::Path& folder = config.storage.folder;
-  if (std::error_code unknown; !exists(folder, unknown)) return;
   try {
-    const auto record = daemon::read_record(config, daemon::kTryEachMember).record;
-    if (!record) return;
-    disk::OpenFiles segments = disk::OpenFiles::segments_in(folder);
-    const store::Found found = store::survey(segments, key.bytes, record->lineage).found;
-    if (found.condition != store::Condition::kWrongKey) return;
+    const std::optional<store::Found> found = survey_store(config, key);
+    if (!found || found->condition != store::Condition::kWrongKey) return;
   } catch (const Error& error) {
     return warnings.push_back(fmt::format("Cannot try the storage key. {}", error.what()));
   }
   throw Error(fmt::format("The storage key does not open {}, so put the earlier key back.",
                           folder.string()));
+}
+
+// From the store, since an upgrade from 0.1.0 is checked while the service is stopped.
+void check_stored_runtime(const config::Config& config, const config::StorageKey& key,
+                          Warnings& warnings) {
+  const config::Tracking tracking = config.checkpoint.tracking;
+  if (dirty::can_track(launch::runtime_of_0_1_0(), tracking)) return;
+  try {
+    const std::optional<store::Found> found = survey_store(config, key);
+    const auto service = found ? replica::decode_description(found->description) : std::nullopt;
+    if (service &&
+        !dirty::can_track(launch::runtime_with(service->fingerprint.interface_used), tracking))
+      warnings.emplace_back(words_for(replica::Obstacle::kOldRuntime).sentence);
+  } catch (const Error&) {
+    // The status will say it.
+  }
 }
 
 // Only warnings, unless this machine is to join, since the file may be meant for another.
@@ -189,6 +214,7 @@ bool check_all(const Target& target, bool must_join, Warnings& warnings) {
     check_against_machine(service, must_join, warnings);
   const bool can_join = check_joining(config, services, must_join, warnings);
   if (can_join && key) try_on_store(config, *key, warnings);
+  if (key) check_stored_runtime(config, *key, warnings);
   return can_join;
 }
 

@@ -138,10 +138,10 @@ class AsOnADisk(VolumeTest):
     cores = 2
     storage = None
 
-    def start_programs(self, text="0", flags=0):
+    def start_programs(self, text="0", flags=0, **options):
         """One on each machine, and one on a local disk."""
         self.put_on_disk("cards", text)
-        self.start()
+        self.start(**options)
         local = self.enterContext(Program())
         run(local, f"os.chdir('{self.make_folder()}'); open('cards', 'w').write('{text}')")
         programs = self.program("a"), self.program("b"), local
@@ -296,6 +296,15 @@ class AsOnADisk(VolumeTest):
         self.assertIsNone(machines[1]("os.ftruncate(file, 1)"))
         self.assertEqual([machines[0]("ring(file, [b'4'], os.RWF_APPEND)") for _ in range(2)], [-errno.EAGAIN, 1])
         self.assertEqual(machines[1](READS[0]), b"04")
+
+    def test_with_the_runtime_of_0_1_0_it_is_refused_at_any_end_and_other_writes_work(self):  # bug 980
+        writer, other, _ = self.start_programs(plant="old_runtime")
+        self.assertEqual(writer("ring(file, [b'x'], os.RWF_APPEND)"), -errno.EOPNOTSUPP)
+        self.assertEqual(other("os.pwritev(file, [b'12'], 0, os.RWF_APPEND)"), 2)
+        self.assertEqual(writer("ring(file, [b'y'], 0, 0)"), 1)
+        run(writer, "open_at('cards', os.O_APPEND)")
+        self.assertEqual(writer("ring(file, [b'3'], 0)"), 1)
+        self.assertEqual(other(READS[0]), b"y123")
 
     def test_no_append_by_io_uring_is_lost_while_its_machine_keeps_learning_the_size(self):  # bug 980
         *machines, _ = self.start_programs("")

@@ -99,14 +99,12 @@ class Overload(FaultTest):
         status = lab.status()
         self.assertEqual((status["protected"], status["epoch"]), (True, 1), status["note"])
 
-    def test_nor_does_a_runtime_that_is_too_old_to_unmap_its_pages_slow_the_clients(self):
-        """An eighth of the main load's guest."""
-        settings = ["checkpoint.tracking=compare"]
-        lab = self.start_lab(cards=1 << 21, fill=True, set=settings, plant="runtime_cannot_unmap")
-        with self.load_through_an_outage(lab, duration=3) as load:
-            pass
-        with self.known_bug(71):
-            self.assertLess(load.result["p99_ms"], 20)
+    def test_but_a_runtime_that_is_too_old_to_unmap_its_pages_is_named_and_is_not_protected(self):  # bug 71
+        lab = self.start_lab(set=["checkpoint.tracking=compare"], plant="old_runtime", storage=None, unprotected=True)
+        status = lab.wait_for("the obstacle", lambda now: now["obstacle"] == "old_runtime", 30)
+        self.assertEqual((status["serving"], status["protected"]), (True, False))
+        for words in status["note"], lab.output_of(status["primary"], "check"):
+            self.assertIn("Run `abreast deploy`, or use a newer kernel", words)
 
     def test_a_partition_is_not_blamed_on_the_guests_writes(self):
         lab = self.start_lab(link_rtt=10)

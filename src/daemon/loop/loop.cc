@@ -91,7 +91,8 @@ void Loop::run() {
     environment_.port().flush();
     link.flush(node_);
     next = std::min(next, environment_.flush_seat_messages(now));
-    link.mounts().flush(node_.record(), now);
+    link.mounts().flush(node_.record(), now,
+                        {environment_.guest().runtime().heeds_conditions_of_writes});
     if (capture_) capture_->flush_if_due(now);
     guest_signals.look(environment_.guest(), now);
     guest_limits.look(environment_.guest(), now);
@@ -289,6 +290,12 @@ Answer Loop::give_signal(const admin::SignalOrder& signal) {
 
 Answer Loop::describe(bool with_histograms) {
   replica::Status status = node_.status();
+  if (status.is_protected &&
+      !dirty::can_track(environment_.guest().runtime(), config_.checkpoint.tracking)) {
+    status.is_protected = false;
+    status.obstacle = replica::Obstacle::kOldRuntime;
+    status.note = words_for(status.obstacle).sentence;
+  }
   if (guest_awaits_memory_) status.note = kGuestAwaitsMemory;
   if (status.serving && status.note.empty() && environment_.guest().is_outrun()) {
     status.note = fmt::format("Clients are being kept waiting: {}.",

@@ -60,6 +60,7 @@ struct FileSystem::State {
   };
 
   mount::Client& client;
+  const io::tunnel::FileServer& file_server;
   uint16_t volume;
   std::filesystem::path path;
   io::MountId id;
@@ -70,6 +71,7 @@ struct FileSystem::State {
   mount::FolderNumbers folders{};
   mount::KnownSizes sizes{};
   bool has_logged_refusal = false;
+  bool has_logged_old_runtime = false;
   std::map<uint64_t, Listing> listings{};
   uint64_t listings_opened = 0;
   std::map<fuse_req_t, uint64_t> waiting_locks{};             // their calls' numbers
@@ -273,6 +275,18 @@ void refuse(Request request) {
   fuse_reply_err(request, EAGAIN);
 }
 
+void refuse_for_old_runtime(Request request) {
+  State& state = state_of(request);
+  if (!std::exchange(state.has_logged_old_runtime, true)) {
+    spdlog::warn(
+        "In {}, an asynchronous write at a file's end was refused with EOPNOTSUPP, since the "
+        "runtime "
+        "of 0.1.0 could let it overwrite another machine's. Run `abreast deploy`, or use O_APPEND.",
+        state.path.string());
+  }
+  fuse_reply_err(request, EOPNOTSUPP);
+}
+
 // For a call that isn't seen, and whose `offset` is not the file's true end. It is refused if Linux
 // may have put its last known size there, and otherwise `go_on()` is called. Linux is asked for the
 // size while the call still holds the file's lock, so that a second try is not in doubt.
@@ -379,6 +393,9 @@ void write_rest(const State::Write& write, std::optional<bool> appends,
       Bytes(*bytes).subspan(done).first(std::min(bytes->size() - done, wire::kMaxFileDataBytes));
   FileCall call = addressed(write.request, call_for(write, appends));
   call.offset += static_cast<int64_t>(done);
+  if (call.flags == O_EXCL && done == 0 &&
+      state_of(write.request).file_server.heeds_conditions_of_writes == 0)
+    return refuse_for_old_runtime(write.request);
   state_of(write.request).client.call(call, part, [=](long count, Bytes) {
     if (count == -EAGAIN && done == 0 && call.flags == O_EXCL) {
       return resolve_doubt(write.request, write.node, write.offset, write.known_end,
@@ -679,8 +696,10 @@ void add_calls_on_files(fuse_lowlevel_ops& on) {
 }  // namespace
 
 FileSystem::FileSystem(Descriptor device, const std::filesystem::path& path, io::MountId id,
-                       uint16_t volume, mount::Client& client)
-    : state_(new State{client, volume, path, id, CacheWatch(path), ReadHook(path, id)}) {
+                       uint16_t volume, mount::Client& client,
+                       const io::tunnel::FileServer& file_server)
+    : state_(
+          new State{client, file_server, volume, path, id, CacheWatch(path), ReadHook(path, id)}) {
   fuse_lowlevel_ops operations{.init = start};
   add_calls_on_names(operations);
   add_calls_on_files(operations);

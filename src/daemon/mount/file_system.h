@@ -10,6 +10,7 @@
 
 #include "base/descriptor.h"
 #include "io/mount/mount_table.h"
+#include "io/mount/tunnel.h"
 #include "protocol/mount/client.h"
 
 namespace abreast::daemon {
@@ -17,9 +18,10 @@ namespace abreast::daemon {
 class FileSystem {
  public:
   // `device` is a /dev/fuse that is mounted at `path`, as `id`. `volume` is its place in the
-  // client's kHello. `client` must outlive it, and must not be used afterwards. Throws Error.
+  // client's kHello. `client` and `file_server` must outlive it, and the first must not be used
+  // afterwards. Throws Error.
   FileSystem(Descriptor device, const std::filesystem::path& path, io::MountId id, uint16_t volume,
-             mount::Client& client);
+             mount::Client& client, const io::tunnel::FileServer& file_server);
   ~FileSystem();
 
   // Poll it for POLLIN while the client has room. -1 once an operator has unmounted the volume.

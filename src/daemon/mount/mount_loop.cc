@@ -61,7 +61,8 @@ void MountLoop::mount(uint16_t volume) {
   const config::Path& path = volumes_[volume];
   auto [device, id, mark] = mount_volume(path, launch::find_user(config_.guest.user));
   served_.push_back({id, std::move(mark),
-                     std::make_unique<FileSystem>(std::move(device), path, id, volume, client_)});
+                     std::make_unique<FileSystem>(std::move(device), path, id, volume, client_,
+                                                  tunnels_.file_server())});
   latest_[volume] = id;
   spdlog::info("The volume {} is mounted.", path.string());
 }

@@ -35,14 +35,22 @@ uint64_t sum_over(const std::deque<WriteLog>& logs, uint64_t (WriteLog::*count)(
 }  // namespace
 
 // A userfaultfd that has been set up can't be asked again, but the scan came in the same release.
-bool tracks_by_unmapping(const launch::GuestProcess& guest, Tracking tracking) {
+static bool must_unmap(pid_t process, Tracking tracking) {
   if (tracking == Tracking::kCompare) return true;
-  const std::string path = "/proc/" + std::to_string(guest.pid()) + "/pagemap";
+  const std::string path = "/proc/" + std::to_string(process) + "/pagemap";
   const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (fd < 0 && errno == EACCES) return false;  // No way works then.
   const Descriptor pagemap(acquire(fd, "open " + path));
   guest::PagemapScan nothing{.flags = 0};
   return ioctl(pagemap.get(), guest::kPagemapScan, &nothing) < 0 && errno == ENOTTY;
+}
+
+bool tracks_by_unmapping(const launch::GuestProcess& guest, Tracking tracking) {
+  return must_unmap(guest.pid(), tracking);
+}
+
+bool can_track(const launch::Runtime& runtime, Tracking tracking) {
+  return runtime.can_unmap || !must_unmap(getpid(), tracking);
 }
 
 ProtectedGuest::ProtectedGuest(const launch::GuestProcess& process, Tracking tracking)

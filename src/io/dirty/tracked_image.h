@@ -19,6 +19,9 @@ namespace abreast::dirty {
 
 // See WriteProtection.
 bool tracks_by_unmapping(const launch::GuestProcess& guest, config::Tracking tracking);
+// Whether this machine can find the writes of a guest with that runtime, and need not compare it
+// all.
+bool can_track(const launch::Runtime& runtime, config::Tracking tracking);
 
 // Another guest on a TrackedImage's image, whose pages are protected already. That takes a while,
 // and any thread may do it. The guest must be parked.

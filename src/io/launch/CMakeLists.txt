@@ -2,9 +2,10 @@ find_library(ZYDIS Zydis REQUIRED)
 abreast_library(launch
   SOURCES file_store.cc guest_files.cc guest_process.cc loading.cc log_files.cc polling_governor.cc
           processor.cc program.cc runtime_interface.cc site_judge.cc spawn.cc tracee.cc update_watch.cc volumes.cc
+          old_runtimes/old_runtimes.cc old_runtimes/release_0_1_0.cc old_runtimes/release_0_2_0.cc
   USES log digest replica ${ZYDIS})
 abreast_test(site_judge_test SOURCES site_judge_test.cc USES launch)
-abreast_test(runtime_interface_test SOURCES runtime_interface_test.cc USES launch)
+abreast_test(old_runtimes_test SOURCES old_runtimes/old_runtimes_test.cc USES launch)
 add_dependencies(launch abreast-guest)
 
 include(${PROJECT_SOURCE_DIR}/src/guest/interface.cmake)

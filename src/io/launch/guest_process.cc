@@ -187,7 +187,8 @@ GuestProcess::GuestProcess(const Options& options)
   pid_ = spawned.pid;
   files_ = std::move(spawned.files);
   interface_ = interface_of(files_);
-  output_.expect_interface(interface_);
+  runtime_ = runtime_with(interface_);
+  output_.adapt_to(runtime_);
   pidfd_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
   if (!pidfd_) kill(pid_, SIGKILL);
   or_throw(pidfd_.get(), "watch the guest's process");
@@ -367,15 +368,9 @@ void GuestProcess::set_host_asleep(bool asleep) {
   if (!asleep) wake_.clear();
 }
 
-void OutputRing::expect_interface(const std::string& interface) {
-  has_narrow_sack_ = interface == kNarrowSackInterface;
-  replays_inexactly_ = has_narrow_sack_ || interface == kInexactReplayInterface;
-}
-
 std::optional<Bytes> OutputRing::read(MutableBytes scratch) {
   const std::optional<Bytes> record = RingReader::read(scratch);
-  if (!record || !replays_inexactly_) return record;
-  return keep_from_log(has_narrow_sack_ ? widen_sack(*record, room_) : *record, room_);
+  return record && adapt_ != nullptr ? adapt_(*record, adapted_) : record;
 }
 
 void GuestProcess::await_output(Time deadline) {

@@ -21,6 +21,7 @@
 #include "guest/control.h"
 #include "io/launch/guest_files.h"
 #include "io/launch/log_files.h"
+#include "io/launch/old_runtimes/old_runtimes.h"
 #include "io/launch/processor.h"
 #include "io/launch/volumes.h"
 #include "protocol/environment/fingerprint.h"
@@ -40,13 +41,12 @@ class OutputRing : public RingReader<guest::kRingBytes> {
  public:
   using RingReader::RingReader;
 
-  void expect_interface(const std::string& interface);
+  void adapt_to(const Runtime& runtime) { adapt_ = runtime.adapt_record; }
   std::optional<Bytes> read(MutableBytes scratch);
 
  private:
-  bool has_narrow_sack_ = false;
-  bool replays_inexactly_ = false;
-  Buffer room_;
+  decltype(Runtime::adapt_record) adapt_ = nullptr;
+  Buffer adapted_;
 };
 
 // What the runtime has had to say about the server, in printable text.
@@ -239,6 +239,7 @@ class GuestProcess {
   // The same for a guest whose server has ended, which stays parked. It blocks until `file` has
   // all. Throws Error if the guest dies, or if it is stopped.
   void copy_state_to(const Descriptor& file, const std::stop_token& stop) const;
+  const Runtime& runtime() const { return runtime_; }
   // See Control::outlasts_server. A runtime of 0.1.0 ends all the same.
   void outlast_server(bool outlasts) const {
     if ((control_->outlasts_server != 0) != outlasts) control_->outlasts_server = outlasts ? 1 : 0;
@@ -297,6 +298,7 @@ class GuestProcess {
   std::vector<Descriptor> cores_;  // pidfds
   Descriptor files_reader_;        // until it has been given away
   GuestFiles files_;
+  Runtime runtime_;
   std::string interface_;              // empty if its files are not known
   std::optional<LogFiles> log_files_;  // if there are any
 };

@@ -99,13 +99,14 @@ void MountGateway::send(const wire::Segment& segment) {
   }
 }
 
-void MountGateway::flush(const replica::Record* record, Time now) {
+void MountGateway::flush(const replica::Record* record, Time now, tunnel::FileServer file_server) {
   if (tunnels_.empty()) return;
   const bool is_news = record != nullptr ? told_ != *record : told_.has_value();
   if (is_news) told_ = record != nullptr ? std::optional(*record) : std::nullopt;
   for (Tunnel& tunnel : tunnels_) {
     if ((is_news && wire::is_mount(tunnel.mount)) || now >= tunnel.tell_at) {
       tunnel.tell_at = now + tunnel::kKeepaliveEvery;
+      tunnel::send(tunnel.stream, tunnel::Kind::kFileServer, bytes_of(file_server));
       const tunnel::Roles roles{.is_primary = told_ && told_->primary.name == machine_};
       tunnel::send(tunnel.stream, tunnel::Kind::kRoles, bytes_of(roles),
                    told_ ? addresses_in(*told_) : Buffer());

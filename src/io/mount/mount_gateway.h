@@ -29,7 +29,7 @@ class MountGateway {
   // It is dropped if its mount has no tunnel here, or has stopped reading.
   void send(const wire::Segment& segment);
   // `record` is what the replica knows, if anything.
-  void flush(const replica::Record* record, Time now);
+  void flush(const replica::Record* record, Time now, tunnel::FileServer file_server = {});
 
  private:
   static constexpr size_t kMaxTunnels = 256;

@@ -57,7 +57,10 @@ bool MountTunnels::read(Time now, const std::function<void(const wire::Segment&)
       last_failure_ = fmt::format("{}: {}", address, failure);
       tunnel = {.dial_at = now + kDialAgainAfter};
     }
-    if (tunnel.is_primary) remembered_ = tunnel.named;
+    if (tunnel.is_primary) {
+      remembered_ = tunnel.named;
+      file_server_ = tunnel.file_server;
+    }
     has_new_way |= tunnel.is_primary && !was_primary;
   }
   // One that is up stays, since its machine may be about to join, and to release.
@@ -108,6 +111,8 @@ std::string MountTunnels::talk(Tunnel& tunnel, Time now,
       if (!roles || roles->version != tunnel::kVersion) return "it runs another version of Abreast";
       tunnel.is_primary = roles->is_primary != 0;
       tunnel.named = parse_addresses(reader.rest());
+    } else if (kind == tunnel::Kind::kFileServer) {
+      tunnel.file_server = reader.take<tunnel::FileServer>().value_or(tunnel.file_server);
     } else if (kind == tunnel::Kind::kSegment) {
       if (const auto packet = wire::parse_packet(reader.rest())) take(packet->segment);
     }

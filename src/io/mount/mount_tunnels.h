@@ -30,6 +30,8 @@ class MountTunnels {
   bool has_primary() const;
   // Whether a primary speaks, and so does each machine that it names.
   bool reaches_all() const;
+  // As the last primary has said. No segment is sent before one has.
+  const tunnel::FileServer& file_server() const { return file_server_; }
   void send(const wire::Segment& segment);
   void flush();
   void add_waits(std::vector<pollfd>& waits) const;
@@ -42,6 +44,7 @@ class MountTunnels {
     std::optional<TlsStream> stream;
     bool has_greeted = false;
     bool is_primary = false;
+    tunnel::FileServer file_server;
     Addresses named;  // by its replica
     Time heard_at{};  // or dialled
     Time hello_at{};
@@ -59,6 +62,7 @@ class MountTunnels {
   Addresses suggested_;
   Addresses remembered_;  // the last that a primary named
   std::map<std::string, Tunnel> tunnels_;
+  tunnel::FileServer file_server_;
   std::string last_failure_;
   Buffer packet_;
 };

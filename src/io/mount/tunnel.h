@@ -15,6 +15,7 @@ enum class Kind : uint8_t {
   kHello = 1,    // from the mount: a Hello, first of all and then as a keepalive
   kRoles = 2,    // from the replica, likewise: Roles, and link addresses that each end with a zero
   kSegment = 3,  // an IPv4 packet
+  kFileServer = 4,  // from the replica, before each kRoles: FileServer
 };
 
 inline constexpr uint32_t kVersion = 1;
@@ -34,6 +35,11 @@ struct Hello {
 struct Roles {
   uint32_t version = kVersion;
   uint32_t is_primary = 0;
+};
+
+// What the runtime of the replica's guest can do. An earlier replica doesn't say.
+struct FileServer {
+  uint32_t heeds_conditions_of_writes = 1;  // see wire::FileCall
 };
 
 inline void send(TlsStream& stream, Kind kind, Bytes first, Bytes second = {}) {

@@ -24,6 +24,7 @@ enum class Obstacle : uint8_t {
   kTwinHasDrifted,
   kReplicaWithoutStorage,
   kCertificateExpired,
+  kOldRuntime,  // only the status has it
 };
 
 // The backup then sends what it releases by way of the primary, without being told to.
@@ -36,7 +37,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 17> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 18> kObstacleWords = {{
     {"none", ""},
     {"backup_untested",
      "The backup has yet to show that it can reach the clients, and be dialled."},
@@ -81,6 +82,11 @@ inline constexpr std::array<ObstacleWords, 17> kObstacleWords = {{
     {"certificate_expired",
      "A replica's certificate for the link or for etcd has expired, so it could make no new "
      "connection after a failure. Renew it."},
+    {"old_runtime",
+     "The server still has the runtime of 0.1.0, whose writes only Linux 6.7 or later can track. "
+     "So "
+     "each checkpoint compares its whole image, and load can cost it its backup. Run `abreast "
+     "deploy`, or use a newer kernel."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {

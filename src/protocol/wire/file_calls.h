@@ -51,7 +51,7 @@ struct FileCall {
   static constexpr uint32_t kSetsMode = 1, kSetsUser = 2, kSetsGroup = 4, kSetsSize = 8;
   static constexpr uint32_t kSetsAccessed = 16, kSetsModified = 32;
   // A kWrite with O_APPEND goes to the end. One with O_EXCL gives EAGAIN unless `offset` is the
-  // end, though the runtime of 94e9f9b8 ignores that flag. The flags of kLock.
+  // end, unless the tunnel's FileServer says otherwise. The flags of kLock.
   static constexpr uint32_t kWaits = 1, kIsFlock = 2;
 
   uint32_t payload_bytes = 0;
