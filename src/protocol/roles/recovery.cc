@@ -191,9 +191,8 @@ void Recovery::survey_source() {
   }
 }
 
-bool Recovery::needs_present_guest() const {
-  const std::optional<store::LoadPlan>& plan = source_.value().plan;
-  return plan && plan->base == store::LoadPlan::Base::kOwnShadow;
+bool Recovery::needs_shadow() const {
+  return source_ && source_->plan && source_->plan->base == store::LoadPlan::Base::kOwnShadow;
 }
 
 StoredState Recovery::stored_state() const {
@@ -315,7 +314,7 @@ std::optional<std::string> Recovery::reason_to_wait() const {
     const bool goes_first = table.own.name != record.primary.name &&
                             (word->name == record.primary.name || word->name < table.own.name);
     if (word->stock.offer > own || (word->stock.offer == own && goes_first)) {
-      if (replica_.settings.stores && !needs_present_guest()) replica_.environment.preload_shadow();
+      if (replica_.settings.stores && !needs_shadow()) replica_.environment.preload_shadow();
       return fmt::format("The service is down. {} is bringing it back from its disk.", word->name);
     }
   }

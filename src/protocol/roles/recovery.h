@@ -37,8 +37,8 @@ class Recovery {
   // What it waits for, or why it has failed.
   const std::string& note() const { return note_; }
   const ServiceDescription& service() const { return source_.value().service.value(); }  // kReady
-  // At kReady: it is the guest that this machine has which is to be taken forward.
-  bool needs_present_guest() const;
+  // The latest state that this machine could load is its own shadow's, with a keeper's tail.
+  bool needs_shadow() const;
 
   // Takes each of the arbiter's answers, after the seats have.
   void on_reply(const ArbiterReply& reply);

@@ -100,6 +100,12 @@ Time Spare::advance() {
   return std::min(replica_.health.gateway_probe.probe(), now + kDefaultHeartbeat);
 }
 
+// Without storage its shadow may be the only state that a keeper's tail fits.
+bool Spare::may_end() const {
+  const bool has_only_base = is_standby_ || recovery_.is_under_way() || recovery_.needs_shadow();
+  return !replica_.seats.is_relied_on() && (replica_.settings.stores || !has_only_base);
+}
+
 bool Spare::is_fed_without_arbiter() const {
   return is_being_fed() && replica_.clocks.awake > arbiter_heard_at_ + kArbiterIsLostAfter;
 }
@@ -128,7 +134,7 @@ void Spare::recover() {
 void Spare::load() {
   const ServiceDescription& service = recovery_.service();
   const bool keeps_guest =
-      recovery_.needs_present_guest() &&
+      recovery_.needs_shadow() &&
       replica_.environment.guest_release().can_stand_for(service.fingerprint.release);
   if (keeps_guest && std::exchange(is_standby_, false)) {
     give_up_place(replica_);

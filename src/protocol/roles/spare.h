@@ -39,7 +39,7 @@ class Spare : public Role {
   void stand(Standing& standing) const override { recovery_.stand(standing); }
   bool may_resume() const override;
   bool resume() override;
-  bool may_end() const override { return !replica_.seats.is_relied_on(); }
+  bool may_end() const override;
   void describe(Status& status) const override;
 
  private:
