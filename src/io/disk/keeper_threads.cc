@@ -8,7 +8,7 @@
 namespace abreast::disk {
 namespace {
 
-// A file in memory is copied as it grows, and commits wait for that.
+// Commits wait while a file in memory is freed.
 constexpr store::Tuning kInMemory{.segment_bytes = 4 << 20};
 
 std::unique_ptr<store::Disk> make_disk(const std::optional<std::filesystem::path>& folder,

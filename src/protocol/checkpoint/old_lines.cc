@@ -1,5 +1,7 @@
 #include "protocol/checkpoint/old_lines.h"
 
+#include <emmintrin.h>
+
 #include <utility>
 
 #include "base/check.h"
@@ -23,7 +25,11 @@ void OldLines::save(PageNumber page, LineMask lines, const uint8_t* bytes) {
     if (!has_bytes_) return;
     if (index == part.chunks.size() * kLinesInChunk)
       part.chunks.push_back(std::make_unique_for_overwrite<Line[]>(kLinesInChunk));
-    copy_bytes({bytes + at, kLineBytes}, &part.line(index));
+    // They are hardly ever read, so they pass the cache by.
+    auto* to = reinterpret_cast<__m128i*>(&part.line(index));
+    for (size_t quarter = 0; quarter < 4; ++quarter)
+      _mm_stream_si128(to + quarter,
+                       _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes + at) + quarter));
   });
 }
 

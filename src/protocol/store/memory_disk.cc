@@ -7,6 +7,9 @@
 namespace abreast::store {
 
 constexpr size_t kSectorBytes = 512;
+// Twice what a Writer puts in a segment.
+constexpr size_t kLeastRoomBytes = 8 << 20;
+constexpr size_t kFilesInRoom = 32;
 
 void MemoryDisk::lose_power(const std::function<uint64_t(uint64_t)>& below) {
   for (auto& [name, file] : removed_) {
@@ -43,6 +46,9 @@ void MemoryDisk::create(const std::string& name, Bytes contents) {
   ++syncs;
   require_room(contents.size());
   files[name] = {{contents.begin(), contents.end()}, contents.size()};
+  // A file that outgrew its room would be copied, while commits wait. What isn't used costs
+  // nothing.
+  if (is_volatile) files[name].bytes.reserve(kLeastRoomBytes + used_bytes() / kFilesInRoom);
   removed_.clear();
   if (blanks_.empty()) return;
   files[name].blank = std::move(blanks_.back());
