@@ -444,7 +444,9 @@ Buffer Keeper::answer_reader(const KeeperHeader& header, Reader& body) {
   const std::optional<Cursor> cursor = header.kind == Kind::kFetch ? body.take<Cursor>() : Cursor{};
   const std::optional<Holding> wanted = take_holding(body);
   try {
-    if (!cursor || !wanted || !status_.promise || header.term.lineage != fence_.lineage)
+    // A machine whose disk is new has promised nothing, and so names no lineage.
+    const bool is_ours = header.term.lineage == fence_.lineage || header.term.lineage == 0;
+    if (!cursor || !wanted || !status_.promise || !is_ours)
       throw Error("It has no seat in this service.");
     if (!being_read_ || being_read_->first != wanted->reach)
       being_read_ = {wanted->reach,

@@ -207,7 +207,6 @@ TEST_P(KeeperTest, ATailGrowsIntoAWholeLogThatNeedsNoOtherMachine) {
   const Position last = grow_whole(a);
   destroy(a);
   destroy(b);
-  promise(b, epoch);
   lose_power(k);
   write(b);
   ASSERT_EQ(load(b, LoadPlan{Base::kKeeper, k.address, std::nullopt, holding_of(k)}), std::nullopt);
