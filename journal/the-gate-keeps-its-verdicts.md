@@ -67,6 +67,11 @@ A paused primary that wakes sends into a closed connection, and so has 20 ms to 
 
 **`WarmSpares`: a stall of 2.3 s.** Its three pairs verify each checkpoint, which [took three of its four cores](the-gate-explains-its-failures.md#three-failures-on-crowded-cores-traced). To split it into a test with the bound and one that verifies would have been looser.
 A profile showed the time going into TLS, copies and page faults for 68 MiB, of which 64 are the authorizer's journal, nearly all zeros. A proof now leaves out pages of zeros, and the backup demands zeros wherever its guest or its shadow may have anything else. The test is unchanged.
+It then ran once, beside another lab, and its longest stall was 1.0 s.
+
+**A third: `WebTest.StrangersFromManyAddressesKeepNobodyOut`, under the thread sanitizer.** [Its earlier failures](the-gates-phases.md) had not been reproduced. Here it failed 10 of 17 runs, and 1 of 4 with `-O2`, which had been the first suspect.
+For each caller that it accepted, the server searched its 128 clients for one to drop, even if that caller had long hung up. So once the kernel's queue was long, it stayed long. The server now passes over such callers.
+The unchanged test then passed 14 of 14 runs, and 8 of 8 with answers that cost three times as much.
 
 ## Margins
 
@@ -82,10 +87,11 @@ Each system test notes the share of each limit that it used: its clients' longes
 | Those among them that have a load or read the clock | | as before, by `@on_cores` |
 | Unit tests with deadlines | all at once, unpinned | 4 of their own, and 8 for `mirror_test` and `tracking_test` |
 | Simulations, Spin and src/protocol's tests | unpinned, and ended after 1,200 s | 1 each, which builds may share. So the simulator has one thread, and they are ended after 2,400 s. |
-| src/protocol's tests, `prior_art_test`, `simulator_test` and 100 seeds, under the thread sanitizer | run | not run |
+| src/protocol's tests, `prior_art_test`, `simulator_test`, 100 seeds and the new `mappings_test`, under the thread sanitizer | run | not run |
 | Fault schedules, and all else from `random` in a system test | fresh | from the seed and the test's name |
 | Property tests | fresh | from the seed |
 | Fuzzers | 10 s, fresh, on a corpus that grew in the build folder | a number of runs, from the seed, on the first corpus |
 | The simulator's seeds | a hash of those files | another hash of the same files, and up to three failures of known kinds in a test |
 
+Those 248 passed once each, two at a time on each pair of cores, and none used half of any limit.
 Tests of threads, of several cores, of Go, of memory and of large files keep their cores, even without a load. No fault, load or limit has changed.

@@ -34,6 +34,12 @@ class Client {
     return state_ == State::kFinished || (now >= deadline_ && !awaits_answer());
   }
 
+  // Not merely finished sending. One that gave up waiting takes it that its request has failed.
+  bool has_hung_up() const {
+    pollfd state{.fd = socket_.get()};
+    return poll(&state, 1, 0) == 1;
+  }
+
   pollfd wait() const {
     return {.fd = awaits_answer() ? -1 : socket_.get(),
             .events = state_ == State::kWriting ? kWritable : kReadable};
@@ -70,12 +76,6 @@ class Client {
     }
   }
 
-  // Not merely finished sending. One that gave up waiting takes it that its request has failed.
-  bool has_hung_up() const {
-    pollfd state{.fd = socket_.get()};
-    return poll(&state, 1, 0) == 1;
-  }
-
   void write_answer() {
     ssize_t count = send(socket_.get(), answer_.data(), answer_.size(), MSG_NOSIGNAL);
     answer_.erase(0, std::max<ssize_t>(count, 0));
@@ -106,9 +106,13 @@ class Clients {
       Descriptor socket(accept4(listener.get(), reinterpret_cast<sockaddr*>(&remote), &size,
                                 SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket) return errno != EMFILE && errno != ENFILE;
+      const Time now = Clock::now();
+      Client client(std::move(socket), counts_.count_call(remote.sin_addr.s_addr, now));
+      client.advance(rules_);
+      // Most of a long queue has given up. To make room for those would keep it long.
+      if (client.is_finished(now) || client.has_hung_up()) continue;
       if (clients_.size() == kMaxClients) make_room();
-      CallCounts::Count calls = counts_.count_call(remote.sin_addr.s_addr, Clock::now());
-      clients_.emplace_back(std::move(socket), std::move(calls)).advance(rules_);
+      clients_.push_back(std::move(client));
     }
     return true;
   }
