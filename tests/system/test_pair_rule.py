@@ -125,7 +125,7 @@ class PairRule(FaultTest):
     def test_a_backup_that_is_asked_to_stop_keeps_the_state_while_the_spare_joins(self):
         self.stop_backup_beside_joiner(storage="none")
 
-    def test_so_does_one_whose_disk_has_been_struck(self):
+    def test_so_does_one_whose_disk_is_slow(self):
         self.stop_backup_beside_joiner(storage=None)
 
     def stop_backup_beside_joiner(self, storage):
@@ -138,7 +138,7 @@ class PairRule(FaultTest):
             if storage is None:
                 time.sleep(8)  # until the spare counts no more, or it would be given the backup's place
                 lab.fault("slow-disk backup")
-                lab.wait_for("a struck disk", lambda now: now["storage"]["disks_that_count"] == [before["primary"]])
+                lab.wait_for("the news", lambda now: now["machines"][before["backup"]]["storage"]["state"] == "slow")
             shaper = f"tc qdisc replace dev {port(spare, LINK)} root tbf rate 1mbit burst 16k limit 64k"
             self.assert_succeeds(lab.run_on("switch", shaper.split()))
             lab.fault("restart")
