@@ -85,7 +85,7 @@ class LateDisks(PowerCutTest):
     def test_only_a_revival_serves_it_without_that_machine(self):
         lab, count, _ = self.boot_an_old_copy_alone()
         lab.wait_for("the advice", lambda _: "If b is gone for good" in lab.log("a"))
-        self.assertIn("b is silent", lab.abreast("a", "restore-record").stderr)
+        self.assertIn("No answer from", lab.abreast("a", "restore-record").stderr)
         lab.command("abreast", "a", "restore-record", "--revive", "--yes")
         lab.wait_for("the service", lambda status: status["serving"], SERVES_WITHIN_S)
         with self.assertRaises(ConnectionError):
