@@ -467,13 +467,10 @@ class BadDisks(PowerCutTest):
     def test_a_joiner_goes_on_from_its_old_disk_which_is_then_enough(self):
         lab, count, survivor = self.leave_a_disk_behind()
         (joiner,) = set("ab") - {survivor}
-        put_back = self.copy_disk(lab, survivor)
-        for words in (f"wipe {survivor},k", "restart"):
+        for words in (f"slow-disk {survivor}", "restart"):
             lab.fault(words)
-        lab.wait_for("the joiner to read its disk", lambda _: "has read its disk" in lab.log(joiner), 60)
-        lab.fault(f"kill {survivor}")
-        put_back()
-        lab.restart(60)
+        lab.wait_for("the joiner to read its disk", lambda _: "has read its disk" in lab.log(joiner), 20)
+        lab.fault("heal")
         self.assertEqual(count(), 3)
         self.assertEqual(lab.wait_protected(60)["machines"][joiner]["storage"]["compactions_total"], 0)
         self.assertEqual(self.cut_power(lab, lambda: lab.fault(f"wipe {survivor}"))["primary"], joiner)
