@@ -43,6 +43,7 @@ class FailedSyncs(BadDiskTest):
         settings = tomllib.loads(path.read_text())
         settings["storage"]["folder"] = f"{folder}/store"
         write_toml(path, settings)
+        self.boot(lab, "k")
         self.boot(lab, "a", wrapper=["sh", "-ec", f'mount -o loop {image} {folder}; exec "$@"', "boot"])
         lab.wait_for("the service", lambda now: now["serving"], SERVES_WITHIN_S)
         client = self.connect(lab, timeout_s=30)
