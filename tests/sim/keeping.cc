@@ -137,7 +137,8 @@ void Keeping::take_truth() {
   if (!kept.holding.is_empty() && !kept.image) {
     kept.sent.erase(kept.sent.begin(), kept.sent.lower_bound(kept.holding.last()));
     world_.require(kept.sent.contains(kept.holding.last()),
-                   "contract: {} keeps a commit that it was never sent", host_.name());
+                   "P5: {} keeps a commit that it had promised to refuse, or was never sent",
+                   host_.name());
     kept.image = kept.sent[kept.holding.last()];
     world_.count("commits that a keeper synced");
     if (kept.image && world_.random.percent(kAuditedPercent)) audit();
@@ -172,16 +173,21 @@ void Keeping::send(const std::string& address, Buffer bytes) {
   world_.digest(bytes.size());
 
   Reader reader(bytes);
-  if (reader.take<store::KeeperHeader>().value().kind == store::KeeperHeader::Kind::kCommit) {
-    const store::Position commit = reader.take<store::CommitNote>().value().mark.position;
-    for (const auto& [position, image] : recent_) {
-      if (position == commit) other.disk().kept().sent[commit] = image;
-    }
+  const auto header = reader.take<store::KeeperHeader>().value();
+  const auto commit = header.kind == store::KeeperHeader::Kind::kCommit
+                          ? reader.take<store::CommitNote>()
+                          : std::nullopt;
+  std::optional<std::pair<store::Position, Image>> sent;
+  for (const auto& each : recent_) {
+    if (commit && each.first == commit->mark.position) sent = each;
   }
-  world_.scheduler.at(
-      due, [&other, name = host_.name(), post = other.mailbox(), bytes = std::move(bytes)] {
-        post([&other, name, bytes] { other.keeping().real().deliver(name, bytes); });
-      });
+  auto arrive = [&other, name = host_.name(), bytes = std::move(bytes), term = header.term, sent] {
+    KeptFiles& kept = other.disk().kept();
+    const bool is_fenced = term.lineage == kept.promised.lineage && outranks(kept.promised, term);
+    if (sent && !is_fenced) kept.sent[sent->first] = sent->second;
+    other.keeping().real().deliver(name, bytes);
+  };
+  world_.scheduler.at(due, [post = other.mailbox(), arrive = std::move(arrive)] { post(arrive); });
 }
 
 bool Keeping::fits(const Keeping& keeper) const {
