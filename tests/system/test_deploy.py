@@ -92,7 +92,7 @@ class DeployTest(FaultTest):
 
 class Authorizer(DeployTest):
     def test_two_deploys_and_a_kill_lose_nothing_and_release_nothing_alone(self):
-        lab = self.start_lab(spares=1)
+        lab = self.start_lab(spares=1, keeper=True)
         before = lab.wait_warm()
         with self.load(lab):
             self.deploy(lab, self.authorizer("second", "--threads", "2"), "--cores", "2")
@@ -175,7 +175,7 @@ class Authorizer(DeployTest):
         self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
 
     def test_the_new_build_outlasts_its_file_a_failover_and_a_power_cut(self):
-        lab = self.start_lab(spares=1)
+        lab = self.start_lab(spares=1, keeper=True)
         status = lab.wait_warm()
         (spare,) = set(status["machines"]) - {status["primary"], status["backup"]}
         lab.fault(f"kill {spare}")
@@ -281,11 +281,10 @@ class OtherServers(DeployTest):
         self.assertEqual(new("INCR", "balance"), 903)
         self.assertEqual(new("CONFIG", "GET", "hz"), ["hz", "11"])
 
-    def test_redis_that_saves_only_as_it_ends_keeps_its_data(self):
+    def test_redis_with_the_examples_settings_keeps_every_key(self):
         lab = self.start(redis_server.command("--dir", str(self.root)))
         old = Connection(self.connect(lab, port=redis_server.PORT))
         self.assertEqual(old("INCRBY", "balance", 900), 900)
-        self.assertEqual(old("CONFIG", "SET", "shutdown-on-sigterm", "save"), "OK")
         self.deploy(lab, [], "--yes")
         self.assertEqual(Connection(self.connect(lab, port=redis_server.PORT))("INCR", "balance"), 901)
 
@@ -569,7 +568,7 @@ class LargeDeploys(DeployTest):
         self.assertLess(json.loads(result.stdout)["stall_ms"], 200)
 
     def test_the_spare_has_the_new_build_as_soon_as_the_pair(self):
-        lab = self.start_lab(cards=4096, spares=1, link_mbit=300)
+        lab = self.start_lab(cards=4096, spares=1, keeper=True, link_mbit=300)
         command = [*self.authorizer("new")[:-1], 4096]
         with open(command[0], "ab") as program:
             program.write(os.urandom(50 << 20))

@@ -12,14 +12,24 @@ from support import Load, SystemTest
 
 LOAD = {"connections": 200, "rate": 2000, "hw_share": 0.001, "trickle": 20}
 WARM_JOIN = "The joiner is warm"
-EVICTION = "Taking over in epoch|Pairing anew in epoch"
+EVICTION = "Taking over in epoch|Without a backup in epoch"
+
+
+def stop_until_evicted(lab, loser, survivor):
+    """Returns the pid of its replica, which is still stopped."""
+    replica = lab.state().nodes[loser].process[0]
+    os.kill(replica, signal.SIGSTOP)
+    give_up_at = time.monotonic() + 5
+    while not re.search(EVICTION, lab.log(survivor)) and time.monotonic() < give_up_at:
+        time.sleep(0.005)
+    return replica
 
 
 class WarmSpare(SystemTest):
     verifies = False
 
     def start_lab(self, **options):
-        return super().start_lab(fill=True, verify=self.verifies, **{"spares": 1} | options)
+        return super().start_lab(fill=True, verify=self.verifies, **{"spares": 1, "keeper": True} | options)
 
     def load(self, lab):
         return Load(lab, **LOAD)
@@ -36,6 +46,11 @@ class WarmSpare(SystemTest):
 
     def wait_for_twin(self, lab):
         return lab.wait_protected(20)
+
+    def take_away(self, lab, action, spare):
+        """Returns once the keeper has its seat, if it had one."""
+        lab.fault(f"{action} {spare}")
+        lab.wait_for("three seats", lambda now: now["protected"] and spare not in [it["name"] for it in now["seats"]], 20)
 
     def wait_for_lost_dials(self):
         """Or one could lose its SYN to each of two failovers, and so break the bound on stalls."""
@@ -78,7 +93,7 @@ class WarmSpare(SystemTest):
         lab = self.start_lab()
         with self.load(lab):
             spare = self.warm_spare(lab)
-            lab.fault(f"pause {spare}")
+            self.take_away(lab, "pause", spare)
             lab.kill("backup")
             lab.restart()
             time.sleep(1)
@@ -98,13 +113,8 @@ class WarmSpare(SystemTest):
                 spare = self.warm_spare(lab)
                 before = lab.status()
                 loser = before[role]
-                lab.fault(f"kill {spare}")
-                replica = lab.state().nodes[loser].process[0]
-                os.kill(replica, signal.SIGSTOP)
-                give_up_at = time.monotonic() + 5
-                while not re.search(EVICTION, lab.log(before[other])) and time.monotonic() < give_up_at:
-                    time.sleep(0.005)
-                os.kill(replica, signal.SIGCONT)
+                self.take_away(lab, "kill", spare)
+                os.kill(stop_until_evicted(lab, loser, before[other]), signal.SIGCONT)
                 lab.wait_for("the standby", lambda now: now["epoch"] > before["epoch"] and now["backup"] == loser)
                 after = self.wait_for_twin(lab)
                 self.assertIn(WARM_JOIN, lab.log(before[other]))
@@ -150,6 +160,26 @@ class VerifiedWarmSpare(WarmSpare):
         )
         self.assertEqual(backups(status)["images_differed_total"], 0)
         return status
+
+
+class LateNews(SystemTest):
+    cores = 4
+
+    def test_a_primary_that_finds_its_link_reset_before_it_hears_of_its_eviction_still_joins_as_warm(self):
+        lab = self.start_lab(fill=True, spares=1, keeper=True, set=["service.when_alone=pause"])
+        with Load(lab, **LOAD, max_stall_ms=None):
+            before = lab.wait_warm(20)
+            [spare] = set(before["machines"]) - {before["primary"], before["backup"]}
+            state = lab.state()
+            etcd = [state.nodes[member].process for member in state.members]
+            lab.fault(f"kill {spare}")
+            replica = stop_until_evicted(lab, before["primary"], before["backup"])
+            processes.send(etcd, signal.SIGSTOP)
+            os.kill(replica, signal.SIGCONT)
+            time.sleep(0.1)
+            processes.send(etcd, signal.SIGCONT)
+            lab.wait_for("the standby", lambda now: now["protected"] and now["backup"] == before["primary"], 20)
+            self.assertIn(WARM_JOIN, lab.log(before["backup"]))
 
 
 class ColdSpare(SystemTest):

@@ -187,7 +187,8 @@ GuestProcess::GuestProcess(const Options& options)
   pid_ = spawned.pid;
   files_ = std::move(spawned.files);
   interface_ = interface_of(files_);
-  if (interface_ == kNarrowSackInterface) output_.expect_narrow_sack();
+  runtime_ = runtime_with(interface_);
+  output_.adapt_to(runtime_);
   pidfd_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
   if (!pidfd_) kill(pid_, SIGKILL);
   or_throw(pidfd_.get(), "watch the guest's process");
@@ -369,7 +370,7 @@ void GuestProcess::set_host_asleep(bool asleep) {
 
 std::optional<Bytes> OutputRing::read(MutableBytes scratch) {
   const std::optional<Bytes> record = RingReader::read(scratch);
-  return record && widened_ ? widen_sack(*record, *widened_) : record;
+  return record && adapt_ != nullptr ? adapt_(*record, adapted_) : record;
 }
 
 void GuestProcess::await_output(Time deadline) {

@@ -25,6 +25,7 @@ enum class Obstacle : uint8_t {
   kReplicaWithoutStorage,
   kCertificateExpired,
   kSeatAway,
+  kOldRuntime,  // only the status has it
 };
 
 // The backup then sends what it releases by way of the primary, without being told to.
@@ -37,7 +38,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 18> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 19> kObstacleWords = {{
     {"none", ""},
     {"backup_untested",
      "The backup has yet to show that it can reach the clients, and be dialled."},
@@ -86,6 +87,11 @@ inline constexpr std::array<ObstacleWords, 18> kObstacleWords = {{
     {"seat_away",
      "One of the three seats is not heard, or cannot write, so no answer could leave after a "
      "replica's loss. Start the spare or the keeper, and check its disk and its network."},
+    {"old_runtime",
+     "The server still has the runtime of 0.1.0, whose writes only Linux 6.7 or later can track. "
+     "So "
+     "each checkpoint compares its whole image, and load can cost it its backup. Run `abreast "
+     "deploy`, or use a newer kernel."},
 }};
 
 inline ObstacleWords words_for(Obstacle obstacle) {

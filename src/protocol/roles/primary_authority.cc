@@ -32,7 +32,7 @@ Time Primary::arbiter_allows_until() const {
   if (!session_.record().backup) {
     if (awaits_backup()) return Time::min();
     const Seats& seats = replica_.seats;
-    return seats.needs_second() ? std::min(by_arbiter, seats.backed_at() + kArbiterLeaseLasts)
+    return seats.needs_second() ? std::min(by_arbiter, seats.backed_until())
                                 : by_arbiter;
   }
   return settings.pause_without_arbiter ? by_arbiter : Time::max();
@@ -263,6 +263,7 @@ bool Primary::may_switch_over() const {
   if (!wants_switchover() || !is_in_step()) return false;
   if (owed_batch_) return false;  // no batch may follow the last cut
   if (deploy_.is_under_way()) return false;
+  if (durability_.partners_absence() == DiskHealth::kFailing) return false;  // it could not promise
   // A primary that distrusts the arbiter would ignore the new record, and grant no lease under it.
   if (session_.trust() != ArbiterSession::Trust::kSound) return false;
   const HeartbeatAck& ack = peer_->last_ack();

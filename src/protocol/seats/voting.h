@@ -15,6 +15,9 @@ namespace abreast::replica {
 
 // A claimant that is heard has this long to write the record, before its voter helps a rival.
 inline constexpr Duration kClaimantsTurn = 600ms;
+// A primary without a backup may speak for this long after a second seat has heard it. No answer
+// rests on that, but one machine at a time should have the service's address.
+inline constexpr Duration kBackingLasts = 400ms;
 
 // By those that this machine has heard since its start, in whatever life.
 Memory memory_by_hearing(const Table& table);
@@ -24,11 +27,12 @@ uint64_t first_free_epoch(const Table& table, uint64_t claimant);
 // `promise_age` is the time since this seat last promised an epoch.
 bool may_vote_for(const Table& table, const Acquaintance& claimant, Duration claim_age,
                   Duration promise_age);
-// These two are of this machine's own claim.
+// These three are of this machine's own claim.
+bool needs_vote(const Table& table);
 const Word* find_voter(const Table& table);  // or null
 bool is_proven_stale(const Table& table);
 
-// No replica of the record is heard to be well.
+// No replica of the record is heard to be well, and this seat's backing of one has run out.
 bool primary_is_lost(const Table& table);
 
 }  // namespace abreast::replica
