@@ -97,7 +97,7 @@ void ScriptedEnvironment::step_seat() {
     holding.reach = store::Reach::only(anchor_);
   kept_.kept = *std::exchange(unkept_, std::nullopt);
   holding.reach.extend(kept_.kept);
-  holding.is_whole = kept_.is_whole |= grows_tail_ || anchor_ == store::Position{};
+  holding.is_whole = kept_.is_whole |= (grows_tail_ && tail_grows) || anchor_ == store::Position{};
   ++kept_.delivered_bytes;
 }
 

@@ -58,6 +58,7 @@ class ScriptedEnvironment : public replica::Environment {
   bool keeper_cut = false;    // both ways, between this machine and the keeper
   bool promise_held = false;  // on its way to the disk
   bool tail_held = false;     // on its way to the keeper
+  bool tail_grows = true;     // into a whole log, when asked to
   std::optional<Duration> guest_ran;
   std::optional<ScriptedArbiter> stray_arbiter;    // it answers in place of the pair's
   std::optional<uint64_t> forged_checkpoint;       // goes on the reports that this machine sends

@@ -100,6 +100,17 @@ Time Spare::advance() {
   return std::min(replica_.health.gateway_probe.probe(), now + kDefaultHeartbeat);
 }
 
+// Without storage, what another seat's tail builds on may be nowhere but in this process.
+bool Spare::may_end() const {
+  if (came_with_state_ || replica_.seats.is_relied_on()) return false;
+  if (replica_.settings.stores) return true;
+  return !recovery_.is_under_way() &&
+         std::ranges::none_of(replica_.seats.others(), [&](const OtherSeat& seat) {
+           return !seat.tail.is_empty() && !seat.tail.is_whole &&
+                  replica_.environment.shadow_fits(seat.tail) && !(record_ && record_->backup);
+         });
+}
+
 bool Spare::is_fed_without_arbiter() const {
   return is_being_fed() && replica_.clocks.awake > arbiter_heard_at_ + kArbiterIsLostAfter;
 }
@@ -224,7 +235,8 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     start_empty(record, version);
   } else if (record.epoch == 0 && names_us) {
     set_note(
-        "This machine has no permit to start the service empty. If etcd has been rolled back, start "
+        "This machine has no permit to start the service empty. If etcd has been rolled back, "
+        "start "
         "the other machines. If none has the state, `abreast create --discard-state` gives a new "
         "permit.");
   } else if (names_us && record.standby) {

@@ -39,7 +39,7 @@ class Spare : public Role {
   void stand(Standing& standing) const override { recovery_.stand(standing); }
   bool may_resume() const override;
   bool resume() override;
-  bool may_end() const override { return !replica_.seats.is_relied_on(); }
+  bool may_end() const override;
   void describe(Status& status) const override;
 
  private:
@@ -80,6 +80,7 @@ class Spare : public Role {
   void set_note(const std::string& note);
 
   bool is_standby_;
+  const bool came_with_state_ = is_standby_;
   Recovery recovery_{replica_, is_standby_};
   std::optional<Record> record_;
   int64_t version_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "protocol/datapath/batcher.h"
+#include "protocol/durable/keeper_choice.h"
 
 namespace abreast::replica {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr Duration kWelcomeComesWithin = 4s;
 constexpr Duration kDialEvery = 300ms;
 constexpr Duration kGuestParksWithin = 1s;
+// A primary may refuse all joiners for nearly as long, and whoever dials next would get the place.
+constexpr Duration kLivingSpareGoesFirstFor = 10s;
 
 }  // namespace
 
@@ -73,7 +76,14 @@ void Standby::catch_up() {
 
 // A warm spare goes first, since this may be the machine that is at fault.
 bool Standby::may_rejoin() const {
-  const Duration deference = replica_.has_warm_spare ? tuning::kWarmSpareJoinsWithin : Duration{};
+  const auto could_join = [&](const OtherSeat& seat) {
+    return seat.name != session_.record().primary.name && seat.runs_guest && is_fit(seat);
+  };
+  const bool clients_are_served = !replica_.settings.pause_when_alone &&
+                                  std::ranges::any_of(replica_.seats.others(), could_join);
+  const Duration deference = !replica_.has_warm_spare ? Duration{}
+                             : clients_are_served     ? kLivingSpareGoesFirstFor
+                                                      : tuning::kWarmSpareJoinsWithin;
   return !replica_.leaving && !session_.swapping() && replica_.health.triage.is_fit_to_join() &&
          replica_.clocks.now >= session_.epoch_began_at() + deference;
 }

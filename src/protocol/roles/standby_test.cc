@@ -65,6 +65,18 @@ TEST_F(StandbyTest, ABackupThatIsAskedToStopWaitsForTheThirdSeat) {
   EXPECT_TRUE(c().keeper_status().holding.is_whole);
 }
 
+TEST_F(StandbyTest, AndDoesNotEndWithTheAnchorIfThePrimaryDiesMeanwhile) {
+  start(Warmth::kNone);
+  b().node().leave();
+  ASSERT_TRUE(comes_to_stand_by("B"));
+  a().tail_grows = false;
+  wait_for_answer();
+  ASSERT_FALSE(c().keeper_status().holding.is_whole);
+  pair.kill('A');
+  EXPECT_FALSE(pair.run_until([&] { return b().node().may_end(); }));
+  EXPECT_EQ(b().status().role, std::string("spare"));
+}
+
 TEST_F(StandbyTest, TheLoserKeepsIfTheThirdSeatGoes) {
   start(Warmth::kNone);
   b().node().leave();
