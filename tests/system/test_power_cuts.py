@@ -367,12 +367,12 @@ class BackupWithoutStorage(PowerCutTest):
         self.cut_power(lab, protected=False)
         self.assertEqual((count(), before["protected"]), (2, False))
 
-    def test_it_answers_again_once_that_disk_is_back(self):
-        lab, count, before = self.start()
-        lab.fault("kill primary")
-        lab.wait_for("the note", lambda now: "has no storage" in now["machines"][before["backup"]]["note"])
-        lab.fault("restart")
-        self.assertEqual((count(), lab.status()["storage"]["disks_that_count"]), (2, [before["primary"]]))
+    def test_what_it_answers_meanwhile_outlasts_a_power_cut_on_that_disk_and_the_keepers(self):
+        lab, count, _ = self.start()
+        lab.kill("primary")
+        self.assertEqual(count(), 2)
+        self.cut_power(lab, protected=False)
+        self.assertEqual(count(), 3)
 
     def test_nor_does_a_spare_without_storage_give_that_disk_up(self):
         lab, count = self.start_counter(spares=1)
@@ -467,8 +467,12 @@ class BadDisks(PowerCutTest):
     def test_a_joiner_goes_on_from_its_old_disk_which_is_then_enough(self):
         lab, count, survivor = self.leave_a_disk_behind()
         (joiner,) = set("ab") - {survivor}
-        self.boot(lab, joiner, *lab.state().members)
+        put_back = self.copy_disk(lab, survivor)
+        for words in (f"wipe {survivor},k", "restart"):
+            lab.fault(words)
         lab.wait_for("the joiner to read its disk", lambda _: "has read its disk" in lab.log(joiner), 60)
+        lab.fault(f"kill {survivor}")
+        put_back()
         lab.restart(60)
         self.assertEqual(count(), 3)
         self.assertEqual(lab.wait_protected(60)["machines"][joiner]["storage"]["compactions_total"], 0)

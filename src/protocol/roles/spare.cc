@@ -104,7 +104,7 @@ Time Spare::advance() {
 bool Spare::may_end() const {
   if (came_with_state_ || replica_.seats.is_relied_on()) return false;
   if (replica_.settings.stores) return true;
-  return !recovery_.is_under_way() &&
+  return !recovery_.is_under_way() && !recovery_.needs_shadow() &&
          std::ranges::none_of(replica_.seats.others(), [&](const OtherSeat& seat) {
            return !seat.tail.is_empty() && !seat.tail.is_whole &&
                   replica_.environment.shadow_fits(seat.tail) && !(record_ && record_->backup);
@@ -139,7 +139,7 @@ void Spare::recover() {
 void Spare::load() {
   const ServiceDescription& service = recovery_.service();
   const bool keeps_guest =
-      recovery_.needs_present_guest() &&
+      recovery_.needs_shadow() &&
       replica_.environment.guest_release().can_stand_for(service.fingerprint.release);
   if (keeps_guest && std::exchange(is_standby_, false)) {
     give_up_place(replica_);
