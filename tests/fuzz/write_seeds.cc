@@ -155,6 +155,7 @@ void seed_delta() {
   Buffer hashes;
   checkpoint::append_hashes({live, shadow}, std::vector<checkpoint::PageNumber>{0, 1}, {}, hashes);
   seed("page_hashes", hashes);
+  seed("keeper_messages", input_of({{0x80, {}}, {0x80, {50, 1}}, {0x40, Buffer(40)}, {0xa5, {}}}));
   seed("stores", Buffer{0x90, 0x48, 0x01, 0x76, 0x08});  // nop; add [rsi+8], rsi
 }
 
