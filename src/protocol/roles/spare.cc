@@ -100,10 +100,15 @@ Time Spare::advance() {
   return std::min(replica_.health.gateway_probe.probe(), now + kDefaultHeartbeat);
 }
 
-// Without storage its shadow may be the only state that a keeper's tail fits.
+// Without storage, what another seat's tail builds on may be nowhere but in this process.
 bool Spare::may_end() const {
-  const bool has_only_base = is_standby_ || recovery_.is_under_way() || recovery_.needs_shadow();
-  return !replica_.seats.is_relied_on() && (replica_.settings.stores || !has_only_base);
+  if (came_with_state_ || replica_.seats.is_relied_on()) return false;
+  if (replica_.settings.stores) return true;
+  return !recovery_.is_under_way() && !recovery_.needs_shadow() &&
+         std::ranges::none_of(replica_.seats.others(), [&](const OtherSeat& seat) {
+           return !seat.tail.is_empty() && !seat.tail.is_whole &&
+                  replica_.environment.shadow_fits(seat.tail) && !(record_ && record_->backup);
+         });
 }
 
 bool Spare::is_fed_without_arbiter() const {

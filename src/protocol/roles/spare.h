@@ -80,6 +80,7 @@ class Spare : public Role {
   void set_note(const std::string& note);
 
   bool is_standby_;
+  const bool came_with_state_ = is_standby_;
   Recovery recovery_{replica_, is_standby_};
   std::optional<Record> record_;
   int64_t version_ = 0;
