@@ -473,9 +473,9 @@ class WithTheDefaultStorage(RestartTest):
             before = lab.wait_warm(30)
             self.restart(lab)
             events = lab.report(lab.wait_protected(20)["primary"], "history")["events"]
-            self.assertEqual([each["epoch"] for each in events if each["kind"] == "restarted"][-1], before["epoch"] + 1)
+            self.assertEqual(next(each["kind"] for each in events if each["epoch"] > before["epoch"]), "restarted")
 
-    def test_beside_a_disk_that_does_not_count_it_is_refused_and_harms_nothing(self):
+    def test_beside_a_disk_that_is_full_it_keeps_all_that_was_confirmed(self):
         lab = self.start(obliging.COMMAND)
         client = self.open_ledger(lab)
         fill = "cd $STATE_DIRECTORY; for size in 1T 64M 1M 64K 4K 4K; do fallocate -l $size $(mktemp -p .); done"
@@ -486,5 +486,6 @@ class WithTheDefaultStorage(RestartTest):
             return status["storage"]["disks_that_count"] == ["a"]
 
         lab.wait_for("the disk to be struck", is_struck, 60)
-        self.assertIn("The disk of b doesn't count", lab.abreast("a", "restart", "--yes", "--timeout", "20").stderr)
         self.debit(client, range(3))
+        self.assert_succeeds(lab.abreast("a", "restart", "--yes", "--timeout", "20"))
+        self.assert_debits(self.open_ledger(lab), 3)
