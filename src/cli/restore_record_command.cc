@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/chrono.h>
 
 #include <thread>
 
@@ -13,6 +13,8 @@ constexpr const char* kMayBeStale =
     "This replica can't prove that it has the latest state. If another still runs, try there. If "
     "none is left, `abreast restore-record --revive` resets every connection and serves this "
     "state.";
+
+constexpr Duration kLeastIntroductionWait = 1s;
 
 struct Options {
   bool revive = false;
@@ -41,11 +43,37 @@ void confirm(const config::Config& config) {
   demand_service_name(config);
 }
 
+// A machine that nobody knows of can't be named as silent, so all that were heard are.
+void tell_of_choice(const replica::RecordFromDisks& disks, const daemon::Census& census) {
+  const auto describe = [](const replica::Testimony& spare) -> std::string {
+    if (!spare.checkpoint) return "no checkpoint";
+    const std::string of_epoch = fmt::format("a checkpoint of epoch {}", spare.checkpoint->epoch);
+    return spare.checkpoint_unix_ms == 0
+               ? of_epoch
+               : fmt::format("{}, from {:%F %T} UTC", of_epoch,
+                             fmt::gmtime(std::time_t{spare.checkpoint_unix_ms / 1000}));
+  };
+  for (const replica::Testimony& spare : census.spares)
+    fmt::print("{} answers, and has {}.\n", spare.witness.name, describe(spare));
+  if (const replica::Testimony* furthest = disks.furthest()) {
+    fmt::print("The latest of those is {}'s: {}. Any other machine may have a later one.\n",
+               furthest->witness.name, describe(*furthest));
+  }
+  std::fflush(stdout);
+}
+
+// A machine that has just started says where it is only once it has seen that the service is down.
+daemon::Census patient_census(const config::Config& config) {
+  std::this_thread::sleep_for(kLeastIntroductionWait + 2 * config.arbiter.touch_interval);
+  return daemon::take_census(config);
+}
+
 // Where no replica has the state in memory. Says whether there was a record to write.
 bool restore_from_disks(const config::Config& config, const Options& options) {
   const std::optional<std::string> old =
       daemon::insist(config, {.key = daemon::record_key(config)}).value;
-  const daemon::Census census = daemon::take_census(config);
+  const daemon::Census census =
+      options.revive ? patient_census(config) : daemon::take_census(config);
   const replica::RecordFromDisks disks(replica::decode_record(old.value_or("")),
                                        {census.remembered.begin(), census.remembered.end()},
                                        census.spares);
@@ -60,6 +88,7 @@ bool restore_from_disks(const config::Config& config, const Options& options) {
   refuse_if_state_lives(census);
   name_the_silent(census);
   const std::optional<std::string> doubt = disks.doubt();
+  if (doubt) tell_of_choice(disks, census);
   if (doubt && disks.revived().disks.empty()) {
     throw Error(
         "No machine that answers has a checkpoint that it can load, so even --revive has nothing "

@@ -118,6 +118,23 @@ class DisksWithoutRecord(PowerCutTest):
         lab.fault("restart")
         self.assertEqual(number(), 2)
 
+    def test_a_revival_on_the_spare_finds_a_disk_that_the_record_no_longer_names(self):
+        lab, number = self.start_counter(spares=1)
+        self.assertEqual(number(), 1)
+        wait_steady(lab)
+        before = lab.status()
+        [spare] = set("abc") - {before["primary"], before["backup"]}
+        lab.fault(f"kill {before['primary']},{spare}")
+        self.assertEqual(number(), 2)
+        for words in (f"kill {before['backup']}", f"wipe {before['backup']}", "restart"):
+            lab.fault(words)
+        self.wait_for_advice(lab, spare)
+        revival = lab.abreast(spare, *REVIVE)
+        self.assert_succeeds(revival)
+        self.assertRegex(revival.stdout, f"The latest of those is {before['primary']}'s: .* UTC")
+        self.wait_serving(lab)
+        self.assertEqual(ask(self.connect(lab), "next(numbers)"), 2)
+
     def test_disks_that_have_changed_places_are_revived(self):
         lab, number = self.start_counter()
         self.assertEqual(number(), 1)

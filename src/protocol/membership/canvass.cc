@@ -49,7 +49,7 @@ void Canvass::meet(const Record& record, bool is_in_use) {
   const bool knows_no_better =
       is_in_use || !latest_seen_ ||
       (latest_seen_->lineage == record.lineage && !latest_seen_->is_later_than(record));
-  const bool stands_by = !session_ && record.backup && knows_no_better;
+  const bool stands_by = !session_ && (record.backup || offers_disk_) && knows_no_better;
   const bool is_overtaken = !is_in_use && latest_seen_ && latest_seen_->is_later_than(record);
   has_seen_record_in_use_ |= is_in_use;
   if ((record != latest_seen_ && !is_overtaken) || (is_hearsay_ && is_in_use)) {

@@ -77,6 +77,8 @@ class Canvass {
   // The arbiter has no record. If the last had disks, a spare introduces itself all the same, so
   // that no command on another machine takes the service for a new one.
   void miss_record();
+  // So does one with a checkpoint while the service is down, or a revival might not ask it.
+  void offer_disk(bool offers) { offers_disk_ = offers; }
 
  private:
   // What that says in a later life.
@@ -165,6 +167,7 @@ class Canvass {
   Time most_members_answered_at_ = Time::min();
   Time notices_are_in_at_ = Time::min();
   bool was_held_back_ = false;
+  bool offers_disk_ = false;
   uint64_t notice_id_ = 0;
   Time next_notice_{};
   // By lineage and restoration.

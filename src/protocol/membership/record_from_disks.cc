@@ -98,6 +98,18 @@ std::optional<std::string> RecordFromDisks::doubt() const {
   return std::nullopt;
 }
 
+const Testimony* RecordFromDisks::furthest() const {
+  const Testimony* found = nullptr;
+  for (const Testimony& spare : spares_) {
+    const bool is_of_latest =
+        spare.latest_seen && spare.latest_seen->lineage == latest_.value().lineage;
+    if (is_of_latest && spare.checkpoint && may_revive(spare) &&
+        (found == nullptr || spare.checkpoint > found->checkpoint))
+      found = &spare;
+  }
+  return found;
+}
+
 // It names no process, so a replica that was only frozen can't take it for its own.
 Record RecordFromDisks::restored() const {
   Record record = latest_.value();

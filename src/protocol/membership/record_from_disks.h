@@ -30,6 +30,8 @@ class RecordFromDisks {
   Record restored() const;
   // From which the latest disk of those that answered revives it. It lists none if none could.
   Record revived() const;
+  // The machine with that disk, or null if none says how far its own has come.
+  const Testimony* furthest() const;
 
  private:
   std::optional<std::string> silent_claimant() const;

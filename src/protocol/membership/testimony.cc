@@ -26,6 +26,7 @@ void from_json(const nlohmann::json& json, Testimony& testimony) {
   if (json.contains("cannot_revive"))
     testimony.cannot_revive = json.at("cannot_revive").get<uint64_t>();
   if (json.contains("checkpoint")) json.at("checkpoint").get_to(testimony.checkpoint.emplace());
+  testimony.checkpoint_unix_ms = json.value("checkpoint_unix_ms", int64_t{0});
   if (json.contains("last_read")) json.at("last_read").get_to(testimony.last_read.emplace());
   testimony.disk_is_ahead = json.value("disk_ahead", false);
   json.at("serves").get_to(testimony.serves);
@@ -62,6 +63,7 @@ std::string encode_testimony(const Testimony& testimony) {
   if (testimony.makes_way) json["makes_way"] = true;
   if (testimony.cannot_revive) json["cannot_revive"] = *testimony.cannot_revive;
   if (testimony.checkpoint) json["checkpoint"] = *testimony.checkpoint;
+  if (testimony.checkpoint_unix_ms != 0) json["checkpoint_unix_ms"] = testimony.checkpoint_unix_ms;
   if (testimony.last_read) json["last_read"] = *testimony.last_read;
   if (testimony.disk_is_ahead) json["disk_ahead"] = true;
   if (testimony.latest_seen) json["latest_seen"] = *testimony.latest_seen;

@@ -35,6 +35,7 @@ struct Testimony {
   // Its last checkpoint, whether or not its disk counts, if that is of the lineage of
   // `latest_seen`.
   std::optional<store::Position> checkpoint;
+  int64_t checkpoint_unix_ms = 0;  // when that was taken, if the witness says
   // In a spare's introduction: the lineage and the version of the record that it had last read.
   std::optional<std::pair<uint64_t, int64_t>> last_read;
   bool disk_is_ahead = false;  // it has a checkpoint of an epoch that the arbiter has forgotten

@@ -113,8 +113,10 @@ void Recovery::testify(Testimony& testimony) const {
   }
   if (!replica_.settings.stores) return;
   const std::optional<Record>& seen = replica_.canvass.latest_seen();
-  if (has_checkpoint() && seen && seen->lineage == opened_lineage_)
+  if (has_checkpoint() && seen && seen->lineage == opened_lineage_) {
     testimony.checkpoint = stored_state().checkpoint;
+    testimony.checkpoint_unix_ms = Duration(found_.value().mark.unix_ns) / 1ms;
+  }
   testimony.is_undecided = is_looking_at_disk() || !has_notices_;
   if (testimony.is_undecided) return;
   testimony.disk_is_ahead = disk_is_ahead();
@@ -197,6 +199,7 @@ void Recovery::watch() {
   }
   if (!knows_later_record()) later_since_ = clocks_.now;
   if (keeps_loaded_guest_ && version_ != 0 && record_.value().disks.empty()) note_ = kRolledBack;
+  replica_.canvass.offer_disk(service_is_down() && has_checkpoint());
   if (!service_is_down()) return;
   if (is_looking_at_disk() || (replica_.settings.stores && !has_notices_)) {
     note_ = "The service is down. Looking at this machine's disk.";
@@ -220,9 +223,11 @@ std::string Recovery::note_on(const std::string& flaw) const {
   for (const Disk& disk : record_.value().disks) names.push_back(disk.machine);
   return fmt::format(
       "The service is down, and can come back only from the disk of {}. {} If no such disk is "
-      "left, "
-      "`abreast restore-record --revive` serves an older one.",
-      fmt::join(names, " or "), flaw);
+      "left, {}",
+      fmt::join(names, " or "), flaw,
+      has_checkpoint() ? "`abreast restore-record --revive` serves an older one."
+                       : "start any machine that has an older one, for `abreast restore-record "
+                         "--revive`, or give `abreast restore` an archive.");
 }
 
 // Of the latest record that this machine knows, which is the one that it testifies to.
