@@ -113,6 +113,21 @@ class DisksWithoutRecord(PowerCutTest):
         lab.fault("restart")
         self.assertEqual(number(), 2)
 
+    def test_a_revival_on_the_spare_finds_the_disk_of_another_seat(self):
+        lab, number = self.start_counter(spares=1)
+        self.assertEqual(number(), 1)
+        wait_steady(lab)
+        before = lab.status()
+        [spare] = set("abc") - {before["primary"], before["backup"]}
+        for words in ("kill all", f"wipe {before['backup']}", f"wipe {spare}", "restart"):
+            lab.fault(words)
+        self.wait_for_advice(lab, before["primary"])
+        revival = lab.abreast(spare, *REVIVE)
+        self.assert_succeeds(revival)
+        self.assertRegex(revival.stdout, f"The latest of those is {before['primary']}'s: .* UTC")
+        self.wait_serving(lab)
+        self.assertEqual(ask(self.connect(lab), "next(numbers)"), 2)
+
     def test_disks_that_have_changed_places_are_revived(self):
         lab, number = self.start_counter()
         self.assertEqual(number(), 1)
