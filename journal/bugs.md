@@ -82,7 +82,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 68 | [A resync trickled behind its primary's own queue](bug-68-a-resync-trickled-behind-its-primarys-queue.md) | fixed |
 | 69 | [A fault just after a resync stalls clients for too long](bug-69-a-fault-just-after-a-resync-stalls-too-long.md) | **open**, wholly or in part |
 | 70 | [Late answers from etcd were thrown away](bug-70-late-answers-from-etcd-were-thrown-away.md) | fixed |
-| 71 | [Before Linux 6.7, a large guest loses each backup](bug-71-comparing-a-large-image-drops-each-backup.md) | **open**, wholly or in part |
+| 71 | [Before Linux 6.7, a large guest loses each backup](bug-71-comparing-a-large-image-drops-each-backup.md) | refused by name |
 | 72 | [With a distant etcd, no switchover ever began](bug-72-no-switchover-with-a-distant-etcd.md) | fixed |
 | 73 | [A switchover that met a wipe could not be restored](bug-73-a-switchover-that-met-a-wipe-could-not-be-restored.md) | fixed |
 | 74 | [A spare said "Protected." of a pair that was not](bug-74-a-spare-said-protected-of-a-pair-that-was-not.md) | fixed |
@@ -431,7 +431,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 973 | [A place that a spare could not fill ended its copies of other pairs](bug-973-an-unfillable-place-ended-a-spares-copies.md) | fixed |
 | 974 | [In a fleet, every alert ended an hour into a service's outage](bug-974-a-fleets-alert-ended-during-an-outage.md) | fixed |
 | 975 | [Bugs 975 and 976: with `when_alone = "pause"`, a server never came to listen](bug-975-a-server-that-could-not-serve-alone-never-listened.md) | fixed |
-| 980 | [An append by `RWF_APPEND` overwrote another machine's](bug-980-an-append-by-a-flag-overwrote-data.md) | **open**, wholly or in part |
+| 980 | [An append by `RWF_APPEND` overwrote another machine's](bug-980-an-append-by-a-flag-overwrote-data.md) | refused by name |
 | 981 | [An open that may create its file gave `ESTALE`](bug-981-an-open-gave-estale.md) | fixed |
 | 982 | [An overload by costly requests had no note](bug-982-an-overload-by-costly-requests-had-no-note.md) | fixed |
 | 984 | [After both FINs, a connection still had a peer](bug-984-a-closed-connection-still-had-a-peer.md) | fixed |
@@ -468,6 +468,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1162 | [In periodic mode, a caught fault can pass for a crash](bug-1162-a-caught-fault-can-pass-for-a-crash.md) | **open**, wholly or in part |
 | 1170 | [Any spare's word ended the wait for the pair's own](bug-1170-any-spare-could-vouch.md) | **open**, wholly or in part |
 | 1200 | [A grown mapping lost its stores](bug-1200-a-grown-mapping-lost-its-stores.md) | fixed |
+| 1201, 1211 | [A revival misses the latest disk](bug-1201-a-revival-misses-the-latest-disk.md) | **open**, wholly or in part |
 | 1202 | [A restart dropped the store of descriptors](a-servers-own-bug-costs-no-more-than-on-linux.md) | fixed |
 | 1203, 1204 | [A replay went by its machine's settings](a-replay-is-exact.md) | fixed |
 | 1205 | [A slow look-up of etcd's name was thrown away](bug-1205-a-look-up-was-thrown-away.md) | fixed |
