@@ -7,4 +7,5 @@ And a spare advises `--revive` when both replicas are gone, though the command t
 
 **Cause,** from reading. `take_census` knows only the record's machines, and spares that have introduced themselves.
 
-**Open.** The fix is to ask every seat, so it comes with keepers.
+**The fix.** A spare introduced itself only beside a whole pair. Now a machine with a checkpoint does so too while the service is down. The command prints whom it heard, and the time of the state that it chose.
+A machine without a checkpoint no longer promises that `--revive` will serve one. The test is in [test_disks_without_record.py](../tests/system/test_disks_without_record.py).

@@ -468,7 +468,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1162 | [In periodic mode, a caught fault can pass for a crash](bug-1162-a-caught-fault-can-pass-for-a-crash.md) | **open**, wholly or in part |
 | 1170 | [Any spare's word ended the wait for the pair's own](bug-1170-any-spare-could-vouch.md) | **open**, wholly or in part |
 | 1200 | [A grown mapping lost its stores](bug-1200-a-grown-mapping-lost-its-stores.md) | fixed |
-| 1201, 1211 | [A revival misses the latest disk](bug-1201-a-revival-misses-the-latest-disk.md) | **open**, wholly or in part |
+| 1201, 1211 | [A revival misses the latest disk](bug-1201-a-revival-misses-the-latest-disk.md) | fixed |
 | 1202 | [A restart dropped the store of descriptors](a-servers-own-bug-costs-no-more-than-on-linux.md) | fixed |
 | 1203, 1204 | [A replay went by its machine's settings](a-replay-is-exact.md) | fixed |
 | 1205 | [A slow look-up of etcd's name was thrown away](bug-1205-a-look-up-was-thrown-away.md) | fixed |
