@@ -25,9 +25,18 @@ With one pin a lone primary would have kept old bytes of all that it wrote, up t
 ## Wrong guesses
 
 - **That the way back could end with the guest.** Without storage, a loser that had loaded a tail and then lost its claim started another guest, and the tail then fitted only the primary.
-  The simulator's check of P8 showed it in 6 of 1,200 seeds, three of them after a revival. The shadow outlives a guest anyway, so its trail now does too, and the 1,000 of those seeds that were run again showed none.
+  The simulator's check of P8 showed it in 6 of 1,200 seeds, three of them after a revival. The shadow outlives a guest anyway, so its trail now does too, and none of the six came back, though other fixes had landed meanwhile.
 - **That an anchor holds through a revival.** The others may have gone on from the revived state and given up their way back. A new restoration now has no anchor.
 - **That trouble can wait for the next commit to clear.** No primary sends one to a seat that has trouble, so one full disk kept a seat out for good. The keeper now tries a write each second.
+- **That a reader always has a promise,** from which it knows the lineage. With both replicas wiped, the keeper's whole log could not be read. Only a run of the real programs showed that, since the unit test had made the promise itself.
+
+## What checks it
+
+`keeper_test` plays whole lives of a service with real senders, stores and keepers, which lose power and messages at random: 30 for each kind of storage, and 870 more were run once.
+Where the protocol uses keepers, the simulator rebuilds one kept commit in twenty from the bytes of every disk, shadow and kept log that it fits. It caught a tail that begins now, a shadow that is not put back, a missing fence,
+a disk with no way back and a trail that ends with its guest, at the seeds 1, 29, 1, 141 and 2,858.
+
+With the real programs, no storage, 256 MiB and 8,000 requests a second, all on four crowded cores, the primary's death beside a keeper stalled clients for 0.39 s. In another run the tail was whole within about 15 s. Each was one run.
 
 ## What a healthy pair pays
 
@@ -41,7 +50,7 @@ at random for each request, and 60 requests a millisecond. Checkpoints came ever
 | copied into chunks | 2,748, 2,576 | 2,295, 2,129 | 2,633, 2,566 | 2,728, 2,725 |
 | **the same, past the cache** | 2,341, 2,193 | 2,172, 2,003 | 2,444, 2,354 | 2,699, 2,615 |
 
-So the cost was the cache misses of the place that they go to, and not the vector. What is left is 4 to 11% of a thread that is not the guest's, or under 1.3% of a core at 60,000 requests a second.
+So the cost was the cache misses of the place that they go to, and not the vector. What is left is on average 4 to 11% more for a thread that is not the guest's, or about 1.2% of a core at 60,000 requests a second.
 What that does to a client's p99 has not been measured.
 
 ## Not done
