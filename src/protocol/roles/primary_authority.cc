@@ -32,8 +32,7 @@ Time Primary::arbiter_allows_until() const {
   if (!session_.record().backup) {
     if (awaits_backup()) return Time::min();
     const Seats& seats = replica_.seats;
-    return seats.needs_second() ? std::min(by_arbiter, seats.backed_until())
-                                : by_arbiter;
+    return seats.needs_second() ? std::min(by_arbiter, seats.backed_until()) : by_arbiter;
   }
   return settings.pause_without_arbiter ? by_arbiter : Time::max();
 }
