@@ -74,7 +74,8 @@ void FleetKeeperLoop::follow_files(bool is_leaving) {
   troubles_ = std::move(troubles);
 }
 
-// The machine's status is a keeper's of no service, and has that of each seat.
+// The machine's status is a keeper's of no service. It sums up its seats, so that the alerts see
+// them, and has the status of each.
 std::string FleetKeeperLoop::answer(std::string_view command) const {
   if (command != "status" && command != "measures") throw Error(admin::kNotOnKeeper);
   admin::MachineStatus machine{.name = config_.machine.name};
@@ -82,10 +83,18 @@ std::string FleetKeeperLoop::answer(std::string_view command) const {
     const std::lock_guard lock(mutex_);
     machine.advice = troubles_;
   }
+  auto keeps = nlohmann::json::object();
+  for (const auto& [service, seat] : seats()) {
+    const auto& keeping =
+        (keeps[service] = nlohmann::json::parse(seat->loop.ask("status")))["keeping"];
+    machine.keeping.stored_bytes += keeping.at("stored_bytes").get<uint64_t>();
+    machine.keeping.written_bytes += keeping.at("written_bytes_total").get<uint64_t>();
+    machine.keeping_limit_bytes = keeping.at("limit_bytes");
+    if (const std::string note = keeping.at("note"); !note.empty())
+      machine.keeping.trouble = fmt::format("For {}: {}", service, note);
+  }
   auto status = nlohmann::json::parse(admin::status_json({.role = "keeper"}, machine));
-  status["keeps"] = nlohmann::json::object();
-  for (const auto& [service, seat] : seats())
-    status["keeps"][service] = nlohmann::json::parse(seat->loop.ask("status"));
+  status["keeps"] = std::move(keeps);
   return status.dump();
 }
 
