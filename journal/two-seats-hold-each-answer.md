@@ -22,6 +22,12 @@ its link dies, it wins the record and answers alone, and then its disk goes. Tha
 - I first planned one pin, which both replicas would move in step by their heartbeats. It can't be: whichever wins decides where the tail begins, and a switchover turns round who is ahead. A tail that fits any commit in its reach needs no agreement, so each replica pins what it knows.
 - I meant no answer to wait for etcd at all. But a cold start must know whom to wait for, or one disk that was put back and a keeper that boots late serve an old state. So a keeper counts only once its seat is marked in the record. A claim marks its voter, so a failover costs no second swap. A keeper that stands in for a late disk costs one.
 - The first draft kept what a keeper had confirmed across its being wiped and seated anew. The model showed that the primary's slow disk could then clear a commit that only it had.
+- What a keeper had cleared was passed on as a batch, with no epoch. A joiner of the next epoch took it for a commit of its own, and so spread a floor that no disk could meet. The simulator found that.
+- A voter doesn't count until it has seen the record that it voted for. So the loser, which is the suspect, was asked to keep first.
+- Of two machines that can load the same commit, the first by name did. It lacked the trial of the request that had crashed the server, so the two crashed in turn for ever. The last primary now goes first.
+
+**What it costs.** `src/protocol` has grown by a tenth: seats and tails are more than the window and the canvass were. A build that is deployed without a backup is on one machine only.
+And where only one machine has storage, the others no longer wait for it.
 
 **What stayed.** `Parting` guards against stopping a replica whose partner can't reach the clients, which no vote shows. So it is about the stall, and not about data.
 
