@@ -378,10 +378,11 @@ void Faults::strike_disk(Kind kind, Host& victim, Duration length) {
 }
 
 void Faults::spoil_disk(Kind kind, Host& victim) {
-  if (kind == Kind::kWipeDisk) victim.wipe_disk();
-  if (kind == Kind::kRollBackDisk) world_.oracle->holders().before_loss(victim);
-  if (kind == Kind::kRollBackDisk)
-    victim.disk().roll_back(world_.arbiter->position_posted_by(victim));
+  Holders& holders = world_.oracle->holders();
+  if (kind == Kind::kWipeDisk && holders.may_spoil_disk(victim, false)) victim.wipe_disk();
+  if (kind != Kind::kRollBackDisk || !holders.may_spoil_disk(victim, true)) return;
+  holders.before_loss(victim);
+  victim.disk().roll_back(world_.arbiter->position_posted_by(victim));
 }
 
 // The arbiter's members lose power too, but nothing that they have confirmed.

@@ -11,7 +11,7 @@ std::vector<const GuestMemory*> Holders::wholes_of(const Host& host) const {
   if (world_.scenario.settings.stores) {
     images = {host.disk().synced_image(), host.disk().log().image_after(host.disk().synced_at())};
   } else if (host.is_in(world_.oracle->record())) {
-    images = {host.state()};
+    images = {host.believed_state()};
   }
   if (host.kept_holding().is_whole) images.push_back(host.kept_image());
   std::erase(images, nullptr);
@@ -51,16 +51,19 @@ void Holders::check(uint16_t port, const HasSegment& has_segment) {
                  port);
 }
 
+bool Holders::may_spoil_disk(const Host& host, bool puts_back) {
+  const bool is_second = robbed_.size() > robbed_.count(host.index());
+  if (is_second && (puts_back || one_is_put_back_)) return false;
+  one_is_put_back_ |= puts_back;
+  return true;
+}
+
 void Holders::before_loss(const Host& host) {
   Past& past = pasts_.at(host.index());
   for (const GuestMemory* image : wholes_of(host)) past.wholes.push_back(*image);
   if (host.kept_image() != nullptr) past.tails.push_back(*host.kept_image());
   past.robbed_in_epoch = world_.oracle->record().epoch;
   robbed_.insert(host.index());
-}
-
-void Holders::has_also_lost(const Host& host, const GuestMemory& image) {
-  pasts_.at(host.index()).wholes.push_back(image);
 }
 
 }  // namespace abreast::sim

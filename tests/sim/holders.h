@@ -20,8 +20,13 @@ class Holders {
   void check(uint16_t port, const HasSegment& has_segment);
   // Just before a fault takes its disk, or without storage its guest or its process.
   void before_loss(const Host& host);
-  void has_also_lost(const Host& host, const GuestMemory& image);
-  void on_protected() { robbed_.clear(); }
+  // Nothing can show that a disk has been put back once the other holder has lost its state too.
+  // So such a fault befalls no second machine. If it returns true, the disk must be spoilt.
+  bool may_spoil_disk(const Host& host, bool puts_back);
+  void on_protected() {
+    robbed_.clear();
+    one_is_put_back_ = false;
+  }
   // Since the service was last protected. With one, P8 holds the state to be safe.
   size_t machines_robbed() const { return robbed_.size(); }
 
@@ -40,6 +45,7 @@ class Holders {
   World& world_;
   std::array<Past, kMaxMachines> pasts_;
   std::set<size_t> robbed_;
+  bool one_is_put_back_ = false;
 };
 
 }  // namespace abreast::sim

@@ -46,6 +46,10 @@ const GuestMemory* Host::state() const {
   return &memory();
 }
 
+const GuestMemory* Host::believed_state() const {
+  return running() && process_->has_state ? &memory() : nullptr;
+}
+
 const GuestMemory& Host::memory() const {
   if (process_->before_trial) return *process_->before_trial;
   const GuestMemory* coming = process_->copier ? process_->copier->installing() : nullptr;

@@ -69,6 +69,8 @@ class Host final : public replica::Environment {
   bool guest_has_hung() const { return process_->guest && process_->guest->hung_until() != Time{}; }
   // The service's state as this replica would serve it, if it has any.
   const GuestMemory* state() const;
+  // Until it hears that its guest was killed, a backup still takes checkpoints into its shadow.
+  const GuestMemory* believed_state() const;
   // Its guest has had that state, though it may have died since.
   bool has_caught_up() const { return process_->has_state; }
   bool is_unchecked() const { return process_->is_unchecked; }

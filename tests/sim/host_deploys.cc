@@ -55,9 +55,6 @@ void Host::take_up_next_guest() {
   end_feed();
   process_->release = process_->other_release;
   world_.reached(Step::kReleaseTakenUp, *this);
-  // The checkpoint has arrived, and its install is ordered in the same breath.
-  if (process_->guest_killed && !settings_.stores && process_->tracker)
-    world_.oracle->holders().has_also_lost(*this, process_->tracker->shadow());
 }
 
 void Host::freeze_shadow() {
