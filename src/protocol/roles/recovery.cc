@@ -73,7 +73,10 @@ void Recovery::follow_record() {
 }
 
 void Recovery::stand(Standing& standing) const {
-  standing.is_undecided = is_looking_at_disk();
+  // It offers nothing until it has read its oath, and an older disk must not go ahead meanwhile.
+  const bool awaits_seat = has_checkpoint() && seats_.own_word().stance.is_seated == 0 &&
+                           clocks_.awake < opened_at_ + kDiskAnswersWithin;
+  standing.is_undecided = is_looking_at_disk() || awaits_seat;
   if (has_checkpoint()) standing.log = replay_.value().position();
   standing.offer = offer();
 }
@@ -304,6 +307,10 @@ std::optional<std::string> Recovery::reason_to_wait() const {
   }
   for (const auto& [address, each] : table.acquaintances.all()) {
     const Word* word = table.in_step(&each);
+    const Word* heard = table.acquaintances.heard(each);
+    if (word == nullptr && heard != nullptr && record.holders().contains(heard->name) &&
+        (heard->stance.record.lineage == record.lineage || heard->stance.record.lineage == 0))
+      return fmt::format("The service is down. Waiting for {} to read the record.", heard->name);
     if (word == nullptr || (word->stance.is_seated == 0 && !record.holders().contains(word->name)))
       continue;
     if (word->stance.is_undecided != 0)
