@@ -33,7 +33,7 @@ So a stage is charged only with the time by which it outlasts those before it.
 | syncs of 40 ms, the mean | 109 ms | 107 (`output_hold_seconds`) |
 | 2,000 requests/s on a crowded host, p50 and p99 | 3.57 and 11.9 | 3.54 and 13.6 (`total`) |
 
-At the main load's full size, [the total's median](where-the-main-loads-time-goes.md#each-stage-beside-its-limit) was within 0.01 ms of the clients' without storage, and 3 to 11% under it with storage. The senders' own queue is not timed.
+At the main load's full size, [the total's median](where-the-main-loads-time-goes.md#each-stage-beside-its-limit) was within 0.01 ms of the clients' without storage, and 2 to 11% under it with storage, in calm runs. The senders' own queue is not timed.
 
 ## Left out
 
