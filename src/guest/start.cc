@@ -130,6 +130,8 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start(int, char**
   window::start();
   reserve_break();
   start_descriptors();
+  start_file_mappings();
+  start_signals();
   DiskOrigin::start();
   start_filesystem();
   start_threads();

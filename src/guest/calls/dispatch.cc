@@ -12,6 +12,7 @@
 #include "guest/core/entropy.h"
 #include "guest/core/identity.h"
 #include "guest/core/kernel.h"
+#include "guest/core/process.h"
 #include "guest/core/refusals.h"
 #include "guest/core/resource_limits.h"
 #include "guest/files/channels.h"
@@ -209,7 +210,7 @@ long dispatch(const Frame& frame) {
     case SYS_gettid:
       return running_thread->id;
     case SYS_getpid:
-      return process_id;
+      return this_process().id;
     case SYS_getpgrp:
       return sys_getsid(0);
     case SYS_getpgid:

@@ -4,6 +4,7 @@
 
 #include "guest/core/gauges.h"
 #include "guest/core/identity.h"
+#include "guest/core/process.h"
 #include "guest/core/refusals.h"
 #include "guest/signals/signals.h"
 
@@ -13,14 +14,7 @@ namespace {
 constexpr int64_t kRetryComesWithinNs = 2 * kSecond;
 constexpr pid_t kChildId = 4'194'303;  // Linux's highest
 
-struct Try {
-  int64_t at_ns = 0;
-  greg_t stack_pointer = 0;  // tells one caller from another
-  uint64_t file_names = 0;
-};
-
-Try last_try;
-bool has_child = false;
+using Try = Process::RefusedFork;
 
 siginfo_t news_of_child() {
   siginfo_t details{.si_signo = SIGCHLD, .si_code = CLD_KILLED};
@@ -35,31 +29,32 @@ siginfo_t news_of_child() {
 long refuse_fork(const Frame& caller) {
   const long failure = refuse_process("fork");
   const Try now{now_ns(), caller.registers[REG_RSP], gauge(Limit::kFileNames).used};
-  const Try last = std::exchange(last_try, now);
-  if (has_child || now.stack_pointer != last.stack_pointer ||
+  const Try last = std::exchange(this_process().last_refused_fork, now);
+  if (this_process().has_pretended_child || now.stack_pointer != last.stack_pointer ||
       now.at_ns > last.at_ns + kRetryComesWithinNs || now.file_names <= last.file_names) {
     return failure;
   }
   const SignalAction& action = action_for(SIGCHLD);
   const bool is_reaped = !action.is_default() && !action.has_handler();
-  has_child = !is_reaped && (action.flags & SA_NOCLDWAIT) == 0;
+  this_process().has_pretended_child = !is_reaped && (action.flags & SA_NOCLDWAIT) == 0;
   send_signal(news_of_child(), nullptr);
   return kChildId;
 }
 
 long sys_wait4(pid_t process, int* status, int, rusage* usage) {
-  if (!has_child || (process > 0 && process != kChildId)) return -ECHILD;
+  if (!this_process().has_pretended_child || (process > 0 && process != kChildId)) return -ECHILD;
   if (status != nullptr) *status = W_EXITCODE(0, SIGKILL);
   if (usage != nullptr) *usage = {};
-  has_child = false;
+  this_process().has_pretended_child = false;
   return kChildId;
 }
 
 long sys_waitid(idtype_t kind, pid_t process, siginfo_t* details, int options) {
-  if (!has_child || (kind == P_PID && process != kChildId) || (options & WEXITED) == 0)
+  if (!this_process().has_pretended_child || (kind == P_PID && process != kChildId) ||
+      (options & WEXITED) == 0)
     return -ECHILD;
   if (details != nullptr) *details = news_of_child();
-  has_child = (options & WNOWAIT) != 0;
+  this_process().has_pretended_child = (options & WNOWAIT) != 0;
   return 0;
 }
 

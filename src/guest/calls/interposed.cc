@@ -8,6 +8,7 @@
 #include "guest/calls/time.h"
 #include "guest/core/entropy.h"
 #include "guest/core/kernel.h"
+#include "guest/core/process.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/epoll.h"
 #include "guest/files/poll.h"
@@ -32,7 +33,7 @@ long as_result(long with_errno) { return with_errno >= 0 ? with_errno : -errno; 
 template <typename Call>
 long serve_or_cancel(Call call) {
   int type = PTHREAD_CANCEL_ASYNCHRONOUS;
-  if (thread_count > 1) pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &type);
+  if (this_process().threads->count > 1) pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &type);
   long result = serve(call);
   if (type != PTHREAD_CANCEL_ASYNCHRONOUS) pthread_setcanceltype(type, nullptr);
   return result;

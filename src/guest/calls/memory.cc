@@ -4,12 +4,13 @@
 
 #include <tuple>
 
+#include "guest/core/address_space.h"
 #include "guest/core/cores.h"
 #include "guest/core/gauges.h"
 #include "guest/core/image.h"
-#include "guest/core/immortal.h"
 #include "guest/core/machine.h"
 #include "guest/core/memory_use.h"
+#include "guest/core/process.h"
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
 #include "guest/core/resource_limits.h"
@@ -31,18 +32,12 @@ constexpr size_t kMaxBreakBytes = 32 << 20;
 
 constexpr size_t kBytesAtOnce = SoleCall::kBytesAtOnce;
 
-// Mappings of files, and shared ones. Linux would find their contents again after MADV_DONTNEED.
-Immortal<Stretches> backed;
-// Mappings that have never been writable, and so have yet to be held to the limit.
-Immortal<Stretches> uncommitted;
-// Mappings with MAP_NORESERVE, by which the server says that it will touch only some of the pages.
-Immortal<Stretches> sparse;
 uint64_t& mapped_bytes = gauges[Limit::kMemory].used;
-uintptr_t break_start = 0;
-uintptr_t program_break = 0;
+
+AddressSpace& space() { return this_address_space(); }
 
 void forget(Stretch stretch) {
-  for (Stretches* kind : {&*backed, &*uncommitted, &*sparse}) *kind -= stretch;
+  for (Stretches* kind : {&space().backed, &space().uncommitted, &space().sparse}) *kind -= stretch;
 }
 
 // Memory is committed when it first becomes writable, and there must then be room for all of it.
@@ -59,7 +54,7 @@ bool within_own_limits(size_t more_mapped_bytes, size_t more_data_bytes) {
   if (more_mapped_bytes > 0 && mapped_bytes + more_mapped_bytes > soft_limit(RLIMIT_AS))
     return false;
   if (more_data_bytes == 0 || soft_limit(RLIMIT_DATA) == RLIM_INFINITY) return true;
-  size_t data_bytes = mapped_bytes - length(*uncommitted + *backed);
+  size_t data_bytes = mapped_bytes - length(space().uncommitted + space().backed);
   return data_bytes + more_data_bytes <= soft_limit(RLIMIT_DATA);
 }
 
@@ -191,7 +186,7 @@ uintptr_t place_with_room_to_grow(size_t bytes) {
   if (begin < 0) return begin;
   range->begin = begin;
   range->end = begin + added;
-  *backed += Stretch(range->begin, range->end);
+  space().backed += Stretch(range->begin, range->end);
   // The old one leaves its file first, or the two would be aliases.
   const bool moves = !stays && !is_replaced;
   long failure = map_file(*range, false);
@@ -226,7 +221,7 @@ uintptr_t place_with_room_to_grow(size_t bytes) {
   if (added > 0 && (!window::is_free(stretch.upper(), added) || !within_own_limits(added, 0)))
     return 0;
   claim_mapping(file.node(), offset, kPageBytes);
-  *backed += stretch;
+  space().backed += stretch;
   if (added == 0) return stretch.lower();
   keep_until_call_ends(file);
   if (grow_file_mapping(stretch.lower(), length(stretch), bytes, 0) > 0) return stretch.lower();
@@ -281,8 +276,8 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   }
   // Other threads may be using what it replaces, and must not find that half filled.
   const Stretch wanted(address, address + bytes);
-  const bool may_pause = !fixed || thread_count == 1 || window::is_free(address, bytes) ||
-                         contains(*uncommitted, wanted);
+  const bool may_pause = !fixed || this_process().threads->count == 1 ||
+                         window::is_free(address, bytes) || contains(space().uncommitted, wanted);
   // A collector gives memory back so. Nobody can then see it, so nobody need wait.
   const bool forbids_access = replaces && bytes > kBytesAtOnce && protection == PROT_NONE &&
                               file == nullptr && !maps_files(address, bytes) &&
@@ -296,9 +291,9 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
                       : map_anywhere("mmap", address, bytes);
   if (mapped < 0) return mapped;
   const Stretch stretch(mapped, mapped + bytes);
-  if (shared || file != nullptr) *backed += stretch;
-  if (!committed) *uncommitted += stretch;
-  if (is_sparse) *sparse += stretch;
+  if (shared || file != nullptr) space().backed += stretch;
+  if (!committed) space().uncommitted += stretch;
+  if (is_sparse) space().sparse += stretch;
   long failure = 0;
   if (file != nullptr) {
     failure = map_file({.file = &file->node(),
@@ -337,15 +332,15 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
   if (long failure = new_bytes < bytes ? sys_munmap(address + new_bytes, bytes - new_bytes) : 0)
     return failure;
   if (new_bytes <= bytes) return address;
-  bool is_data = !contains(*uncommitted, address) && !contains(*backed, address);
+  bool is_data = !contains(space().uncommitted, address) && !contains(space().backed, address);
   if (!within_own_limits(new_bytes - bytes, is_data ? new_bytes - bytes : 0)) return -ENOMEM;
-  if (intersects(*backed, Stretch(address, address + bytes))) {
+  if (intersects(space().backed, Stretch(address, address + bytes))) {
     return grow_file_mapping(address, bytes, new_bytes, flags);
   }
   size_t growth = new_bytes - bytes;
   int protection = protection_at(address);
-  bool is_sparse = contains(*sparse, address);
-  bool committed = !contains(*uncommitted, address);
+  bool is_sparse = contains(space().sparse, address);
+  bool committed = !contains(space().uncommitted, address);
   if (long failure = committed ? commit("mremap", growth, is_sparse) : 0) return failure;
   long moved = address;
   if (window::is_free(address + bytes, growth)) {
@@ -365,8 +360,8 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
     });
     give_back(address, bytes);
   }
-  if (!committed) *uncommitted += Stretch(moved, moved + new_bytes);
-  if (is_sparse) *sparse += Stretch(moved, moved + new_bytes);
+  if (!committed) space().uncommitted += Stretch(moved, moved + new_bytes);
+  if (is_sparse) space().sparse += Stretch(moved, moved + new_bytes);
   return moved;
 }
 
@@ -376,11 +371,12 @@ long sys_mprotect(uintptr_t address, size_t bytes, int protection) {
   if (bytes != 0 && window::contains(address, bytes)) {
     if (!window::is_taken(address, bytes)) return -ENOMEM;
     const Stretch stretch(address, address + bytes);
-    if ((protection & PROT_WRITE) != 0 && intersects(*uncommitted, stretch)) {
-      if (!within_own_limits(0, length(*uncommitted & stretch))) return -ENOMEM;
-      size_t needed = length(*uncommitted & stretch) - length((*uncommitted & stretch) & *sparse);
+    if ((protection & PROT_WRITE) != 0 && intersects(space().uncommitted, stretch)) {
+      if (!within_own_limits(0, length(space().uncommitted & stretch))) return -ENOMEM;
+      size_t needed = length(space().uncommitted & stretch) -
+                      length((space().uncommitted & stretch) & space().sparse);
       if (long failure = commit("mprotect", needed, false)) return failure;
-      *uncommitted -= stretch;
+      space().uncommitted -= stretch;
     }
     return protect_memory(address, bytes, protection);
   }
@@ -403,7 +399,7 @@ long sys_madvise(uintptr_t address, size_t bytes, int advice) {
     return refuse("madvise", "only what the server has mapped can be given back", EINVAL);
   }
   Stretches lost(Stretch(address, address + bytes));
-  if (advice != MADV_REMOVE) lost -= *backed & Stretch(address, address + bytes);
+  if (advice != MADV_REMOVE) lost -= space().backed & Stretch(address, address + bytes);
   // A gap could become another thread's during a pause.
   const bool may_pause = window::is_taken(address, bytes);
   for (const Stretch& part : lost) {
@@ -419,18 +415,20 @@ long sys_madvise(uintptr_t address, size_t bytes, int advice) {
   return window::is_taken(address, bytes) ? 0 : -ENOMEM;
 }
 
-void reserve_break() { break_start = program_break = window::take(kMaxBreakBytes); }
+void reserve_break() { space().break_start = space().program_break = window::take(kMaxBreakBytes); }
 
 long sys_brk(uintptr_t address) {
-  if (address < break_start || address > break_start + kMaxBreakBytes) return program_break;
-  uintptr_t old_end = whole_pages(program_break);
+  if (address < space().break_start || address > space().break_start + kMaxBreakBytes)
+    return space().program_break;
+  uintptr_t old_end = whole_pages(space().program_break);
   uintptr_t end = whole_pages(address);
-  if (end > old_end && !within_own_limits(end - old_end, end - old_end)) return program_break;
-  if (end > old_end && commit("brk", end - old_end, false) != 0) return program_break;
+  if (end > old_end && !within_own_limits(end - old_end, end - old_end))
+    return space().program_break;
+  if (end > old_end && commit("brk", end - old_end, false) != 0) return space().program_break;
   if (end < old_end) zero_protected(end, old_end - end);
   mapped_bytes += end - old_end;
-  program_break = address;
-  return program_break;
+  space().program_break = address;
+  return space().program_break;
 }
 
 }  // namespace abreast::guest

@@ -9,6 +9,7 @@
 #include "guest/core/clock.h"
 #include "guest/core/gauges.h"
 #include "guest/core/machine.h"
+#include "guest/core/process.h"
 #include "guest/core/refusals.h"
 #include "guest/core/resource_limits.h"
 #include "guest/threads/turns.h"
@@ -18,14 +19,8 @@ namespace {
 
 constexpr int64_t kClockTickNs = 10 * kMillisecond;
 
-// These are only remembered. The real process never dumps core, and the server's parent never ends.
-int dumpable = 1;
-int parent_death_signal = 0;
-bool huge_pages_disabled = false;
-bool leads_session = false;
-
 bool is_self(pid_t process) {
-  return process == 0 || names_this_process(process) || find_thread(process) != nullptr;
+  return process == 0 || this_process().has_had_id(process) || find_thread(process) != nullptr;
 }
 
 int64_t uptime_ns() { return now_ns() - when_clock_shows(CLOCK_BOOTTIME, 0); }
@@ -100,18 +95,18 @@ long sys_prctl(int operation, unsigned long argument) {
       return argument <= CAP_LAST_CAP ? 0 : -EINVAL;
     case PR_SET_DUMPABLE:
       if (argument > 1) return -EINVAL;
-      return dumpable = argument, 0;
+      return this_process().dumpable = argument, 0;
     case PR_GET_DUMPABLE:
-      return dumpable;
+      return this_process().dumpable;
     case PR_SET_PDEATHSIG:
       if (argument > kLastSignal) return -EINVAL;
-      return parent_death_signal = argument, 0;
+      return this_process().parent_death_signal = argument, 0;
     case PR_GET_PDEATHSIG:
-      return *reinterpret_cast<int*>(argument) = parent_death_signal, 0;
+      return *reinterpret_cast<int*>(argument) = this_process().parent_death_signal, 0;
     case PR_SET_THP_DISABLE:
-      return huge_pages_disabled = argument != 0, 0;
+      return this_process().huge_pages_disabled = argument != 0, 0;
     case PR_GET_THP_DISABLE:
-      return huge_pages_disabled;
+      return this_process().huge_pages_disabled;
     case PR_SET_NO_NEW_PRIVS:  // it was started so
       return argument == 1 ? 0 : -EINVAL;
     case PR_GET_NO_NEW_PRIVS:
@@ -122,9 +117,13 @@ long sys_prctl(int operation, unsigned long argument) {
 }
 
 long sys_getsid(pid_t process) {
-  return !is_self(process) ? -ESRCH : leads_session ? process_id : kParentProcessId;
+  return !is_self(process)              ? -ESRCH
+         : this_process().leads_session ? this_process().id
+                                        : kParentProcessId;
 }
 
-long sys_setsid() { return std::exchange(leads_session, true) ? -EPERM : process_id; }
+long sys_setsid() {
+  return std::exchange(this_process().leads_session, true) ? -EPERM : this_process().id;
+}
 
 }  // namespace abreast::guest

@@ -10,7 +10,7 @@ namespace {
 constexpr int64_t kUptimeAtStart = 1000 * kSecond;
 constexpr clockid_t kRetiredClock = 10;  // was CLOCK_SGI_CYCLE
 
-struct ProcessClock {
+struct GuestClock {
   int64_t current_ns = 0;
   int64_t started_ns = 0;
   // The time of day is the stamp plus this, but never less than its floor.
@@ -18,7 +18,7 @@ struct ProcessClock {
   int64_t day_floor_ns = 0;
   int64_t tai_offset_ns = 0;
 };
-ProcessClock process;
+GuestClock guests_clock;
 
 int64_t saturating_sum(int64_t first, int64_t second) {
   int64_t sum = 0;
@@ -28,59 +28,60 @@ int64_t saturating_sum(int64_t first, int64_t second) {
 // The time at which `clock` showed zero.
 int64_t origin_of(clockid_t clock) {
   if (is_time_of_day(clock))
-    return -process.day_offset_ns - (clock == CLOCK_TAI ? process.tai_offset_ns : 0);
+    return -guests_clock.day_offset_ns - (clock == CLOCK_TAI ? guests_clock.tai_offset_ns : 0);
   // A negative number names the processor time of some thread or process.
   bool of_processor =
       clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
-  return of_processor ? process.started_ns : process.started_ns - kUptimeAtStart;
+  return of_processor ? guests_clock.started_ns : guests_clock.started_ns - kUptimeAtStart;
 }
 
 }  // namespace
 
-int64_t now_ns() { return process.current_ns; }
+int64_t now_ns() { return guests_clock.current_ns; }
 
 void set_now(int64_t stamp_ns) {
-  if (process.started_ns == 0) process.started_ns = stamp_ns;
+  if (guests_clock.started_ns == 0) guests_clock.started_ns = stamp_ns;
   // Only what the server may have seen binds the time of day.
-  if (process.current_ns != 0) process.day_floor_ns = time_of_day_ns();
-  process.current_ns = std::max(process.current_ns, stamp_ns);
+  if (guests_clock.current_ns != 0) guests_clock.day_floor_ns = time_of_day_ns();
+  guests_clock.current_ns = std::max(guests_clock.current_ns, stamp_ns);
 }
 
 int64_t time_of_day_ns() {
-  return std::max(process.current_ns + process.day_offset_ns, process.day_floor_ns);
+  return std::max(guests_clock.current_ns + guests_clock.day_offset_ns, guests_clock.day_floor_ns);
 }
 
 bool set_time_of_day(const wire::TimeOfDay& time) {
   bool steps = std::abs(time.unix_ns - time_of_day_ns()) >= wire::TimeOfDay::kLeastStepNs;
-  if (steps) process.day_floor_ns = 0;
-  process.day_offset_ns = time.unix_ns - process.current_ns;
-  process.tai_offset_ns = time.tai_offset_s * kSecond;
+  if (steps) guests_clock.day_floor_ns = 0;
+  guests_clock.day_offset_ns = time.unix_ns - guests_clock.current_ns;
+  guests_clock.tai_offset_ns = time.tai_offset_s * kSecond;
   return steps;
 }
 
 state::Clock describe_clock() {
-  return {process.current_ns, process.started_ns, time_of_day_ns(), process.tai_offset_ns};
+  return {guests_clock.current_ns, guests_clock.started_ns, time_of_day_ns(),
+          guests_clock.tai_offset_ns};
 }
 
 void restore_clock(const state::Clock& form) {
-  process.current_ns = form.now_ns;
-  process.started_ns = form.started_ns;
-  process.day_offset_ns = form.time_of_day_ns - form.now_ns;
-  process.tai_offset_ns = form.tai_offset_ns;
+  guests_clock.current_ns = form.now_ns;
+  guests_clock.started_ns = form.started_ns;
+  guests_clock.day_offset_ns = form.time_of_day_ns - form.now_ns;
+  guests_clock.tai_offset_ns = form.tai_offset_ns;
 }
 
 bool is_clock(clockid_t clock) { return clock <= CLOCK_TAI && clock != kRetiredClock; }
 
 int64_t reading_of(clockid_t clock) {
-  if (!is_time_of_day(clock)) return process.current_ns - origin_of(clock);
-  return time_of_day_ns() + (clock == CLOCK_TAI ? process.tai_offset_ns : 0);
+  if (!is_time_of_day(clock)) return guests_clock.current_ns - origin_of(clock);
+  return time_of_day_ns() + (clock == CLOCK_TAI ? guests_clock.tai_offset_ns : 0);
 }
 
-int64_t after(int64_t duration_ns) { return saturating_sum(process.current_ns, duration_ns); }
+int64_t after(int64_t duration_ns) { return saturating_sum(guests_clock.current_ns, duration_ns); }
 
 int64_t when_clock_shows(clockid_t clock, int64_t reading_ns) {
   int64_t time_ns = saturating_sum(origin_of(clock), reading_ns);
-  return reading_ns <= reading_of(clock) ? std::min(time_ns, process.current_ns) : time_ns;
+  return reading_ns <= reading_of(clock) ? std::min(time_ns, guests_clock.current_ns) : time_ns;
 }
 
 Deadline Deadline::after(int64_t duration_ns) {

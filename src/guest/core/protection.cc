@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "guest/core/address_space.h"
 #include "guest/core/cores.h"
 #include "guest/core/gauges.h"
 #include "guest/core/kernel.h"
@@ -17,8 +18,7 @@ using Range = ProtectedRanges::Range;
 // Like PROT_NONE, but never joined with it.
 constexpr int kUnmapped = 0x100;
 
-ProtectedRanges wanted;
-size_t unmapped_ranges = 0;  // among those
+ProtectedRanges& wanted() { return this_address_space().protections; }
 
 void protect(const Range& range, int protection) {
   or_die(kernel(SYS_mprotect, range.begin, range.end - range.begin, protection & ~kUnmapped),
@@ -28,11 +28,11 @@ void protect(const Range& range, int protection) {
 // For a change that is in `wanted`.
 void apply(const Range& changed) {
   protect(changed, changed.protection);
-  patching::follow_protections(changed.begin, changed.end, wanted.used());
+  patching::follow_protections(changed.begin, changed.end, wanted().used());
 }
 
 std::span<Range> overlapping(uintptr_t begin, uintptr_t end) {
-  std::span all = wanted.used();
+  std::span all = wanted().used();
   auto first = std::ranges::upper_bound(all, begin, {}, &Range::end);
   return {first, std::ranges::lower_bound(first, all.end(), end, {}, &Range::begin)};
 }
@@ -89,24 +89,25 @@ bool change(const Range& changed) {
   if (!old.empty()) add({old.front().begin, changed.begin, old.front().protection});
   add(changed);
   if (!old.empty()) add({changed.end, old.back().end, old.back().protection});
-  const size_t unmapped = unmapped_ranges - std::ranges::count_if(old, is_unmapped) +
+  const size_t unmapped = this_address_space().unmapped_ranges -
+                          std::ranges::count_if(old, is_unmapped) +
                           std::ranges::count_if(std::span(pieces).first(count), is_unmapped);
   if (unmapped > kMaxUnmappedRanges) {
     // Unless this is a new one, it would split one in two. That one is given up instead.
     return !is_unmapped(changed) && change({old.front().begin, old.front().end, kReadWrite}) &&
            change(changed);
   }
-  const size_t mapped = wanted.count - old.size() + count - unmapped;
+  const size_t mapped = wanted().count - old.size() + count - unmapped;
   if (mapped > kMaxProtectedRanges) return false;
 
   // As on Linux, every thread obeys the change before the call returns.
   cores::stop_others();
   cores::note_changed_protections();
-  size_t at = old.data() - wanted.ranges.data();
-  for (ProtectedRanges* list : {&wanted, &machine().protected_ranges}) {
+  size_t at = old.data() - wanted().ranges.data();
+  for (ProtectedRanges* list : {&wanted(), &machine().protected_ranges}) {
     splice(*list, at, old.size(), std::span(pieces).first(count));
   }
-  unmapped_ranges = unmapped;
+  this_address_space().unmapped_ranges = unmapped;
   gauge(Limit::kProtectedRanges).used = mapped;
   apply(changed);
   return true;
@@ -116,7 +117,7 @@ bool change(const Range& changed) {
 
 void note_protection(uintptr_t address, size_t bytes, int protection) {
   if (protection == kReadWrite) return;
-  for (ProtectedRanges* list : {&wanted, &machine().protected_ranges}) {
+  for (ProtectedRanges* list : {&wanted(), &machine().protected_ranges}) {
     list->ranges[list->count++] = {address, address + bytes, protection};
   }
 }
@@ -158,7 +159,7 @@ bool is_readable(const void* byte) {
 
 size_t inaccessible_bytes() {
   size_t bytes = 0;
-  for (const Range& range : wanted.used()) {
+  for (const Range& range : wanted().used()) {
     if (range.protection == PROT_NONE) bytes += range.end - range.begin;
   }
   return bytes;
@@ -186,16 +187,16 @@ LiftedProtection::~LiftedProtection() {
 
 void apply_protections() {
   ProtectedRanges& applied = machine().protected_ranges;
-  if (std::ranges::equal(applied.used(), wanted.used())) return;
+  if (std::ranges::equal(applied.used(), wanted().used())) return;
   if (machine().core == 0) cores::note_changed_protections();
   // Linux walks all the page tables of what it is given, so that is no more than has changed. What
   // needs no range comes first, or there could be too many for a moment.
   for (const bool lifts : {true, false}) {
-    for_each_difference(applied.used(), wanted.used(), [&](const Range& range) {
+    for_each_difference(applied.used(), wanted().used(), [&](const Range& range) {
       if ((range.protection == kReadWrite) == lifts) apply(range);
     });
   }
-  splice(applied, 0, applied.count, wanted.used());
+  splice(applied, 0, applied.count, wanted().used());
 }
 
 }  // namespace abreast::guest

@@ -3,10 +3,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <boost/intrusive/set.hpp>
 #include <utility>
 
 #include "base/check.h"
+#include "guest/core/address_space.h"
 #include "guest/core/gauges.h"
 #include "guest/core/heap.h"
 #include "guest/core/immortal.h"
@@ -19,15 +19,7 @@
 namespace abreast::guest::window {
 namespace {
 
-struct Gap : boost::intrusive::set_base_hook<>, heap::Allocated {
-  uintptr_t begin = 0;
-  uintptr_t end = 0;
-};
-
-struct EndOfGap {
-  using type = uintptr_t;
-  uintptr_t operator()(const Gap& gap) const { return gap.end; }
-};
+using Gap = AddressSpace::Gap;
 
 constexpr uintptr_t kRuntimeAddress = kWindowAddress + kNotedBytes;
 constexpr size_t kServerBytes = row_of(Limit::kAddresses).most * kMib;
@@ -37,10 +29,6 @@ constexpr uintptr_t kWindowEnd = kServerEnd + (size_t{256} << 30);
 
 Region region;
 uintptr_t runtime_end = kRuntimeAddress;
-// The server has nothing from here up.
-uintptr_t untouched = kServerAddress;
-// The free stretches below `untouched`. No two touch.
-Immortal<boost::intrusive::set<Gap, boost::intrusive::key_of_value<EndOfGap>>> gaps;
 // What the runtime has borrowed lies from here up, and never below `untouched`.
 uintptr_t border = kWindowEnd;
 // The free stretches above the border. None touches it.
@@ -50,19 +38,21 @@ Immortal<Stretches> blank;
 // What has yet to be adopted.
 Immortal<Stretches> inherited;
 
+AddressSpace& space() { return this_address_space(); }
+
 uintptr_t server_end() { return std::min(border, kServerEnd); }
 
 void add_gap(uintptr_t begin, uintptr_t end) {
   auto* gap = new Gap;
   gap->begin = begin;
   gap->end = end;
-  gaps->insert(*gap);
+  space().gaps.insert(*gap);
 }
 
 // Returns how many bytes of [begin, end) were in gaps.
 size_t remove_from_gaps(uintptr_t begin, uintptr_t end) {
   size_t removed = 0;
-  for (auto gap = gaps->upper_bound(begin); gap != gaps->end() && gap->begin < end;) {
+  for (auto gap = space().gaps.upper_bound(begin); gap != space().gaps.end() && gap->begin < end;) {
     removed += std::min(end, gap->end) - std::max(begin, gap->begin);
     if (gap->end > end) {
       if (gap->begin < begin) add_gap(gap->begin, begin);
@@ -70,7 +60,7 @@ size_t remove_from_gaps(uintptr_t begin, uintptr_t end) {
     } else if (gap->begin < begin) {
       (gap++)->end = begin;
     } else {
-      gap = gaps->erase_and_dispose(gap, [](Gap* used_up) { delete used_up; });
+      gap = space().gaps.erase_and_dispose(gap, [](Gap* used_up) { delete used_up; });
     }
   }
   return removed;
@@ -80,9 +70,9 @@ size_t claim(uintptr_t address, size_t bytes) {
   uintptr_t end = address + bytes;
   size_t claimed = remove_from_gaps(address, end);
   unprotect_unmapped(address, bytes);
-  if (end > untouched) {
-    claimed += end - std::max(address, untouched);
-    untouched = end;
+  if (end > space().untouched) {
+    claimed += end - std::max(address, space().untouched);
+    space().untouched = end;
   }
   gauge(Limit::kAddresses).used += claimed;
   return claimed;
@@ -90,10 +80,11 @@ size_t claim(uintptr_t address, size_t bytes) {
 
 // Returns how many of its bytes were not free yet.
 size_t make_gap(uintptr_t begin, uintptr_t end) {
-  if (auto below = gaps->lower_bound(begin); below != gaps->end()) {
+  if (auto below = space().gaps.lower_bound(begin); below != space().gaps.end()) {
     begin = std::min(begin, below->begin);
   }
-  if (auto above = gaps->upper_bound(end); above != gaps->end() && above->begin <= end) {
+  if (auto above = space().gaps.upper_bound(end);
+      above != space().gaps.end() && above->begin <= end) {
     end = above->end;
   }
   size_t already_free = remove_from_gaps(begin, end);
@@ -103,11 +94,12 @@ size_t make_gap(uintptr_t begin, uintptr_t end) {
 
 // Returns the new border, or 0 if the server has a mapping in the way.
 uintptr_t lower_border(size_t bytes) {
-  const bool ends_in_gap = !gaps->empty() && gaps->rbegin()->end == untouched;
-  if (bytes > border - (ends_in_gap ? gaps->rbegin()->begin : untouched)) return 0;
+  const bool ends_in_gap = !space().gaps.empty() && space().gaps.rbegin()->end == space().untouched;
+  if (bytes > border - (ends_in_gap ? space().gaps.rbegin()->begin : space().untouched)) return 0;
   border -= bytes;
   unprotect_unmapped(border, bytes);
-  if (border < untouched) remove_from_gaps(border, std::exchange(untouched, border));
+  if (border < space().untouched)
+    remove_from_gaps(border, std::exchange(space().untouched, border));
   return border;
 }
 
@@ -128,12 +120,13 @@ std::pair<uintptr_t, size_t> servers_part_of(uintptr_t address, size_t bytes) {
   return {begin, std::clamp(end, begin, server_end()) - begin};
 }
 
-uintptr_t untouched_address() { return untouched; }
+uintptr_t untouched_address() { return space().untouched; }
 
 uintptr_t take(size_t bytes) {
-  auto fit = std::ranges::find_if(
-      *gaps, [&](const Gap& gap) { return gap.end - gap.begin >= bytes || gap.end == untouched; });
-  uintptr_t address = fit == gaps->end() ? untouched : fit->begin;
+  auto fit = std::ranges::find_if(space().gaps, [&](const Gap& gap) {
+    return gap.end - gap.begin >= bytes || gap.end == space().untouched;
+  });
+  uintptr_t address = fit == space().gaps.end() ? space().untouched : fit->begin;
   if (!contains(address, bytes)) return 0;
   claim(address, bytes);
   return address;
@@ -214,33 +207,33 @@ void end_inheritance() {
 bool is_unused(uintptr_t page) {
   if (page >= border)
     return boost::icl::contains(*returned, page) || boost::icl::contains(*blank, page);
-  return page >= untouched || is_free(page, kPageBytes);
+  return page >= space().untouched || is_free(page, kPageBytes);
 }
 
 bool is_free(uintptr_t address, size_t bytes) {
   if (!contains(address, bytes)) return false;
-  if (address >= untouched) return true;
-  auto gap = gaps->upper_bound(address);
-  return gap != gaps->end() && gap->begin <= address &&
-         gap->end >= std::min(address + bytes, untouched);
+  if (address >= space().untouched) return true;
+  auto gap = space().gaps.upper_bound(address);
+  return gap != space().gaps.end() && gap->begin <= address &&
+         gap->end >= std::min(address + bytes, space().untouched);
 }
 
 bool is_taken(uintptr_t address, size_t bytes) {
-  if (!contains(address, bytes) || address + bytes > untouched) return false;
-  auto gap = gaps->upper_bound(address);
-  return gap == gaps->end() || gap->begin >= address + bytes;
+  if (!contains(address, bytes) || address + bytes > space().untouched) return false;
+  auto gap = space().gaps.upper_bound(address);
+  return gap == space().gaps.end() || gap->begin >= address + bytes;
 }
 
 size_t take_at(uintptr_t address, size_t bytes) {
-  uintptr_t skipped = untouched;
+  uintptr_t skipped = space().untouched;
   size_t claimed = claim(address, bytes);
   if (address > skipped) make_gap(skipped, address);
   return claimed;
 }
 
 size_t give_back(uintptr_t address, size_t bytes) {
-  uintptr_t begin = std::min(address, untouched);
-  uintptr_t end = std::min(address + bytes, untouched);
+  uintptr_t begin = std::min(address, space().untouched);
+  uintptr_t end = std::min(address + bytes, space().untouched);
   if (begin == end) return 0;
   size_t freed = make_gap(begin, end);
   protect_unmapped(begin, end - begin);

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <new>
 #include <utility>
 
 #include "guest/core/machine.h"
@@ -32,6 +33,10 @@ uintptr_t take(size_t bytes);
 // Zeros for the runtime's own use, for good. They come from 256 GiB of addresses apart, so the
 // server can't use them up, and twins that take different amounts give their servers the same.
 void* take_for_runtime(size_t bytes);
+template <typename T>
+T* make_for_runtime() {
+  return ::new (take_for_runtime(sizeof(T))) T;
+}
 // Zeros for the runtime's own use, for a while; or 0. A sparse file may need more than the
 // runtime's part has, so these move the end of the server's part down, as far as that is free.
 uintptr_t borrow(size_t bytes);

@@ -12,6 +12,7 @@
 #include <span>
 
 #include "guest/core/gauges.h"
+#include "guest/core/process.h"
 #include "guest/core/refusals.h"
 #include "guest/core/window.h"
 #include "guest/files/epoll.h"
@@ -19,26 +20,25 @@
 #include "guest/threads/leases.h"
 
 namespace abreast::guest {
-namespace {
 
 constexpr int kWordBits = 64;
 
 // Large enough for the highest limit, and touched only as far as it is used.
-struct Table {
+struct DescriptorTable {
   std::array<File*, kMaxDescriptors> files;
   std::array<uint64_t, kMaxDescriptors / kWordBits> open_bits;
   std::bitset<kMaxDescriptors> close_on_exec;  // only remembered: there is no exec
 };
 
-Table* table = nullptr;
-int all_open_below = 0;
-int ceiling = 0;
+namespace {
+
+Process::Descriptors& own() { return this_process().descriptors; }
 
 uint64_t bit_of(int fd) { return uint64_t{1} << (fd % kWordBits); }
 
 int first_free(int fd) {
   while (fd < kMaxDescriptors) {
-    int open_run = std::countr_one(table->open_bits[fd / kWordBits] >> (fd % kWordBits));
+    int open_run = std::countr_one(own().table->open_bits[fd / kWordBits] >> (fd % kWordBits));
     if (open_run == 0) break;
     fd += open_run;
   }
@@ -58,10 +58,10 @@ long install_at(int fd, File* file, int flags) {
   file->status_flags |= flags & O_NONBLOCK;
   File* replaced = find_file(fd);
   if (replaced == nullptr) ++gauge(Limit::kDescriptors).used;
-  table->files[fd] = file;
-  table->open_bits[fd / kWordBits] |= bit_of(fd);
-  table->close_on_exec[fd] = (flags & O_CLOEXEC) != 0;
-  ceiling = std::max(ceiling, fd + 1);
+  own().table->files[fd] = file;
+  own().table->open_bits[fd / kWordBits] |= bit_of(fd);
+  own().table->close_on_exec[fd] = (flags & O_CLOEXEC) != 0;
+  own().ceiling = std::max(own().ceiling, fd + 1);
   // Last, since other threads may run while it lingers.
   if (replaced != nullptr) close_one_of(*replaced);
   return fd;
@@ -73,10 +73,12 @@ void set_status_flags(File& file, int mask, int flags) {
 
 }  // namespace
 
-void start_descriptors() { table = static_cast<Table*>(window::take_for_runtime(sizeof(Table))); }
+void start_descriptors() {
+  own().table = static_cast<DescriptorTable*>(window::take_for_runtime(sizeof(DescriptorTable)));
+}
 
 File* find_file(int fd) {
-  File* file = fd >= 0 && fd < ceiling ? table->files[fd] : nullptr;
+  File* file = fd >= 0 && fd < own().ceiling ? own().table->files[fd] : nullptr;
   if (file != nullptr) leases::recall(fd);
   note(file, sizeof(File));  // which covers all of a connection's slot
   return file;
@@ -91,21 +93,22 @@ Leasable* find_leasable(int fd) {
   return file;
 }
 
-void prefetch_file(int fd) { __builtin_prefetch(&table->files[fd]); }
+void prefetch_file(int fd) { __builtin_prefetch(&own().table->files[fd]); }
 
-int descriptor_ceiling() { return ceiling; }
+int descriptor_ceiling() { return own().ceiling; }
 
 long install(File* file, int flags, int lowest) {
-  all_open_below = first_free(all_open_below);
-  int fd = first_free(std::max(lowest, all_open_below));
+  own().all_open_below = first_free(own().all_open_below);
+  int fd = first_free(std::max(lowest, own().all_open_below));
   if (fd < descriptor_limit()) return install_at(fd, file, flags);
   if (file->descriptor_count == 0) file->release();
   return refuse_at(Limit::kDescriptors, "open", EMFILE);
 }
 
 long check_free_descriptor() {
-  all_open_below = first_free(all_open_below);
-  return all_open_below < descriptor_limit() ? 0 : refuse_at(Limit::kDescriptors, "open", EMFILE);
+  own().all_open_below = first_free(own().all_open_below);
+  return own().all_open_below < descriptor_limit() ? 0
+                                                   : refuse_at(Limit::kDescriptors, "open", EMFILE);
 }
 
 long install_pair(File* first, File* second, int flags, int* fds) {
@@ -129,7 +132,8 @@ void replace_file(int fd, File& successor) {
   old.notify(EPOLLHUP);  // threads that poll it must look it up again
   // The count includes threads that wait in it, and they let go by themselves.
   bool shared = old.descriptor_count > 1;
-  for (File*& entry : std::span(table->files).subspan(shared ? 0 : fd, shared ? ceiling : 1)) {
+  for (File*& entry :
+       std::span(own().table->files).subspan(shared ? 0 : fd, shared ? own().ceiling : 1)) {
     if (entry != &old) continue;
     entry = &successor;
     ++successor.descriptor_count;
@@ -147,10 +151,10 @@ bool let_go_of(File& file) {
 
 File& take_out(int fd) {
   File& file = *find_file(fd);
-  table->files[fd] = nullptr;
+  own().table->files[fd] = nullptr;
   --gauge(Limit::kDescriptors).used;
-  table->open_bits[fd / kWordBits] &= ~bit_of(fd);
-  all_open_below = std::min(all_open_below, fd);
+  own().table->open_bits[fd / kWordBits] &= ~bit_of(fd);
+  own().all_open_below = std::min(own().all_open_below, fd);
   return file;
 }
 
@@ -162,7 +166,7 @@ long sys_close(int fd) {
 
 long sys_close_range(unsigned first, unsigned last, unsigned flags) {
   if (first > last || (flags & ~(CLOSE_RANGE_CLOEXEC | CLOSE_RANGE_UNSHARE)) != 0) return -EINVAL;
-  for (int64_t fd = first; fd <= last && fd < ceiling; ++fd) {
+  for (int64_t fd = first; fd <= last && fd < own().ceiling; ++fd) {
     (flags & CLOSE_RANGE_CLOEXEC) != 0 ? sys_fcntl(fd, F_SETFD, FD_CLOEXEC) : sys_close(fd);
   }
   return 0;
@@ -194,9 +198,9 @@ long sys_fcntl(int fd, int command, long argument) {
       if (value < 0 || value >= descriptor_limit()) return -EINVAL;
       return install(file, command == F_DUPFD ? 0 : O_CLOEXEC, value);
     case F_GETFD:
-      return table->close_on_exec[fd] ? FD_CLOEXEC : 0;
+      return own().table->close_on_exec[fd] ? FD_CLOEXEC : 0;
     case F_SETFD:
-      table->close_on_exec[fd] = (value & FD_CLOEXEC) != 0;
+      own().table->close_on_exec[fd] = (value & FD_CLOEXEC) != 0;
       return 0;
     default:
       return file->serve_fcntl(command, argument);

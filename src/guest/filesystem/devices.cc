@@ -13,10 +13,10 @@
 #include "guest/core/kernel.h"
 #include "guest/core/log_output.h"
 #include "guest/core/machine.h"
+#include "guest/core/process.h"
 #include "guest/core/protection.h"
 #include "guest/core/resource_limits.h"
 #include "guest/files/descriptors.h"
-#include "guest/threads/process_id.h"
 
 namespace abreast::guest {
 namespace {
@@ -150,7 +150,7 @@ std::optional<long> make_up_report(std::string_view path, Node& report) {
         std::snprintf(text.data(), text.size(),
                       "%d (guest) R 1 2 2 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 0 %zu %zu 0 0 0 0 0 0 "
                       "0 0 0 0 0 0 0 17 0 0 0 0 0 0 0 0 0 0 0 0 0 0\n",
-                      process_id, pages * kPageBytes, resident);
+                      this_process().id, pages * kPageBytes, resident);
   } else if (path == "/proc/self/statm") {
     length =
         std::snprintf(text.data(), text.size(), "%zu %zu 0 0 0 %zu 0\n", pages, resident, resident);

@@ -3,9 +3,9 @@
 #include <boost/range/iterator_range.hpp>
 #include <utility>
 
+#include "guest/core/address_space.h"
 #include "guest/core/cores.h"
 #include "guest/core/gauges.h"
-#include "guest/core/immortal.h"
 #include "guest/core/machine.h"
 #include "guest/core/refusals.h"
 #include "guest/filesystem/aliases.h"
@@ -13,26 +13,31 @@
 #include "guest/threads/phase.h"
 
 namespace abreast::guest {
-namespace {
 
-struct EndOfMapping {
-  using type = uintptr_t;
-  uintptr_t operator()(const Mapping& mapping) const { return mapping.end; }
+struct FileMappings {
+  struct EndOfMapping {
+    using type = uintptr_t;
+    uintptr_t operator()(const Mapping& mapping) const { return mapping.end; }
+  };
+
+  // None overlap.
+  boost::intrusive::set<Mapping, boost::intrusive::key_of_value<EndOfMapping>> by_address;
+  size_t ranges_of_own_pages = 0;
 };
+
+namespace {
 
 // Own pages that lie apart take a protected range each. Beyond so many they are all protected
 // again, and each costs one more fault.
 constexpr size_t kMaxRangesOfOwnPages = 2048;
-size_t ranges_of_own_pages = 0;
 bool has_watched = false;
 
-// None overlap.
-Immortal<boost::intrusive::set<Mapping, boost::intrusive::key_of_value<EndOfMapping>>> by_address;
+auto& by_address() { return this_address_space().file_mappings->by_address; }
 
 void add(Mapping& mapping) {
   if (!mapping.is_unclaimed) mapping.file->hold();
   mapping.file->mappings().push_back(mapping);
-  by_address->insert(mapping);
+  by_address().insert(mapping);
 }
 
 void add_unclaimed(Node& file, int64_t offset, uintptr_t begin, uintptr_t end) {
@@ -63,8 +68,8 @@ void claim(Mapping& mapping) {
 
 // Splits the mapping, if any, that straddles `address`.
 void split_at(uintptr_t address) {
-  auto found = by_address->upper_bound(address);
-  if (found == by_address->end() || found->begin >= address) return;
+  auto found = by_address().upper_bound(address);
+  if (found == by_address().end() || found->begin >= address) return;
   Mapping& upper = *found;
   auto& lower = *new Mapping;
   static_cast<MappedRange&>(lower) = upper;
@@ -78,8 +83,8 @@ void split_at(uintptr_t address) {
 auto mappings_in(uintptr_t address, size_t bytes) {
   split_at(address);
   split_at(address + bytes);
-  auto found = boost::make_iterator_range(by_address->upper_bound(address),
-                                          by_address->upper_bound(address + bytes));
+  auto found = boost::make_iterator_range(by_address().upper_bound(address),
+                                          by_address().upper_bound(address + bytes));
   for (Mapping& mapping : found) {
     claim(mapping);
     aliases::settle(*mapping.file);
@@ -167,11 +172,11 @@ void supersede_unclaimed(Mapping& mapping) {
 }
 
 void protect_own_pages_again() {
-  for (Mapping& mapping : *by_address) {
+  for (Mapping& mapping : by_address()) {
     if (mapping.watched && (mapping.protection & PROT_WRITE) != 0)
       mapping.watch_from(mapping.begin);
   }
-  ranges_of_own_pages = 0;
+  this_address_space().file_mappings->ranges_of_own_pages = 0;
 }
 
 long fill_in_steps(const MappedRange& range) {
@@ -215,9 +220,13 @@ bool is_kept(const Mapping& mapping) {
 
 }  // namespace
 
+void start_file_mappings() {
+  this_address_space().file_mappings = window::make_for_runtime<FileMappings>();
+}
+
 Mapping* mapping_at(uintptr_t address) {
-  auto found = by_address->upper_bound(address);
-  return found != by_address->end() && found->begin <= address ? &*found : nullptr;
+  auto found = by_address().upper_bound(address);
+  return found != by_address().end() && found->begin <= address ? &*found : nullptr;
 }
 
 bool watches_stores() { return has_watched; }
@@ -227,7 +236,9 @@ bool let_store(uintptr_t address) {
   if (mapping == nullptr || !mapping->watched || (mapping->protection & PROT_WRITE) == 0)
     return false;
   const Gauge& ranges = gauge(Limit::kProtectedRanges);
-  if (ranges_of_own_pages >= kMaxRangesOfOwnPages || !ranges.has_room()) protect_own_pages_again();
+  if (this_address_space().file_mappings->ranges_of_own_pages >= kMaxRangesOfOwnPages ||
+      !ranges.has_room())
+    protect_own_pages_again();
   uintptr_t begin = address / kPageBytes * kPageBytes;
   uintptr_t end = begin + kPageBytes;
   if (!ranges.has_room()) {
@@ -241,13 +252,13 @@ bool let_store(uintptr_t address) {
   own_pages::add(address / kPageBytes * kPageBytes);
   const uint64_t before = ranges.used;
   if (set_protection(begin, end - begin, mapping->protection) != 0) return false;
-  if (ranges.used > before) ++ranges_of_own_pages;
+  if (ranges.used > before) ++this_address_space().file_mappings->ranges_of_own_pages;
   return true;
 }
 
 bool maps_files(uintptr_t address, size_t bytes) {
-  auto found = by_address->upper_bound(address);
-  return found != by_address->end() && found->begin < address + bytes;
+  auto found = by_address().upper_bound(address);
+  return found != by_address().end() && found->begin < address + bytes;
 }
 
 std::optional<MappedRange> find_repeatable_mapping(uintptr_t address, size_t bytes) {
@@ -278,14 +289,14 @@ void join_mappings_at(uintptr_t address) {
   upper->begin = lower->begin;
   upper->offset = lower->offset;
   upper->was_writable |= lower->was_writable;
-  by_address->erase(by_address->iterator_to(*lower));
+  by_address().erase(by_address().iterator_to(*lower));
   delete lower;
   upper->file->release();
 }
 
 void note_stores_to_files(uintptr_t address, size_t bytes) {
-  for (auto each = by_address->upper_bound(address);
-       each != by_address->end() && each->begin < address + bytes; ++each) {
+  for (auto each = by_address().upper_bound(address);
+       each != by_address().end() && each->begin < address + bytes; ++each) {
     if (each->holds_bytes()) each->file->note_write();
   }
 }
@@ -313,7 +324,7 @@ void keep_for_heir(const Mapping& mapping, Bequest& bequest) {
 
 void keep_named_files_mappings(Bequest& bequest) {
   constexpr size_t kLeastKeptBytes = 1 << 20;  // less is copied in a few milliseconds
-  for (const Mapping& mapping : *by_address) {
+  for (const Mapping& mapping : by_address()) {
     if (mapping.end - mapping.begin < kLeastKeptBytes || mapping.file->is_on_disk()) continue;
     if (has_name(*mapping.file)) keep_for_heir(mapping, bequest);
   }
@@ -347,14 +358,14 @@ bool unmap_named_files_left_unclaimed() {
   const auto is_left = [](const Mapping& each) {
     return each.is_unclaimed && has_name(*each.file);
   };
-  if (std::ranges::none_of(*by_address, is_left)) return false;
+  if (std::ranges::none_of(by_address(), is_left)) return false;
   const SoleCall sole;
-  for (auto each = by_address->begin(); each != by_address->end();) {
+  for (auto each = by_address().begin(); each != by_address().end();) {
     const MappedRange range = *each;
     const size_t bytes = range.end - range.begin;
     if (is_left(*each) && unmap_files(range.begin, bytes) == 0)
       gauge(Limit::kMemory).used -= window::give_back(range.begin, bytes);
-    each = by_address->upper_bound(range.end);
+    each = by_address().upper_bound(range.end);
   }
   return true;
 }
@@ -378,7 +389,7 @@ void drop_unclaimed_mappings(Node& file, int64_t from, int64_t to) {
     const MappedRange whole = *mapping;
     const MutableBytes lost = mapping->part(from, to);
     const auto begin = reinterpret_cast<uintptr_t>(lost.data());
-    by_address->erase(by_address->iterator_to(*mapping));
+    by_address().erase(by_address().iterator_to(*mapping));
     delete mapping;
     gauge(Limit::kMemory).used -= window::give_back(begin, lost.size());
     if (whole.begin < begin) add_unclaimed(file, whole.offset, whole.begin, begin);
@@ -396,7 +407,7 @@ long protect_memory(uintptr_t address, size_t bytes, int protection) {
   };
   // Not to the end of their range, which may be a mapping that one of them supersedes.
   for (auto each = mappings_in(address, bytes).begin();
-       each != by_address->end() && each->begin < address + bytes; ++each) {
+       each != by_address().end() && each->begin < address + bytes; ++each) {
     Mapping& mapping = *each;
     if ((protection & PROT_WRITE) != 0 && mapping.shared && !mapping.may_write) return -EACCES;
     if (long failure = protect_up_to(mapping.begin)) return failure;
@@ -415,7 +426,7 @@ long unmap_files(uintptr_t address, size_t bytes) {
     if (mapping.watched && mapping.was_writable) own_pages::remove(mapping.begin, mapping.end);
     mapping.link.unlink();
   }
-  by_address->erase_and_dispose(mappings.begin(), mappings.end(), [](Mapping* mapping) {
+  by_address().erase_and_dispose(mappings.begin(), mappings.end(), [](Mapping* mapping) {
     if (mapping->aliased) (void)update_aliasing_around(*mapping);  // or they stay aliases
     mapping->file->release();
     delete mapping;

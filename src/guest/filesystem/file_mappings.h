@@ -8,6 +8,8 @@
 
 namespace abreast::guest {
 
+void start_file_mappings();
+
 struct Bequest;
 
 // Null if no file is mapped there. Any address will do.

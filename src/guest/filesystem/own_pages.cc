@@ -2,21 +2,22 @@
 
 #include <algorithm>
 
+#include "guest/core/address_space.h"
 #include "guest/core/window.h"
 
 namespace abreast::guest::own_pages {
 namespace {
 
 // A byte for each page. Nearly all of it is never touched.
-uint8_t* marks = nullptr;
+uint8_t*& marks() { return this_address_space().own_page_marks; }
 
-uint8_t* mark_of(uintptr_t page) { return &marks[(page - window::kServerAddress) / kPageBytes]; }
+uint8_t* mark_of(uintptr_t page) { return &marks()[(page - window::kServerAddress) / kPageBytes]; }
 
 }  // namespace
 
 void prepare() {
   constexpr size_t kServersPages = row_of(Limit::kAddresses).most * kMib / kPageBytes;
-  if (marks == nullptr) marks = static_cast<uint8_t*>(window::take_for_runtime(kServersPages));
+  if (marks() == nullptr) marks() = static_cast<uint8_t*>(window::take_for_runtime(kServersPages));
 }
 
 bool include(uintptr_t page) { return *mark_of(page) != 0; }

@@ -9,6 +9,7 @@
 #include "guest/core/gauges.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/process.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/access.h"
@@ -28,8 +29,6 @@ namespace abreast::guest {
 namespace {
 
 constexpr int kMaxPreparations = 3;
-
-mode_t creation_mask = 022;
 
 long open_nameless(int flags, mode_t mode) {
   return open_regular_file(*HeldNode(new Node(S_IFREG | mode)), flags);
@@ -277,8 +276,10 @@ long sys_fchdir(int fd) {
   return sys_chdir(path.for_kernel());
 }
 
-long sys_umask(mode_t mask) { return std::exchange(creation_mask, mask & ACCESSPERMS); }
+long sys_umask(mode_t mask) {
+  return std::exchange(this_process().creation_mask, mask & ACCESSPERMS);
+}
 
-mode_t masked(mode_t mode) { return mode & ALLPERMS & ~creation_mask; }
+mode_t masked(mode_t mode) { return mode & ALLPERMS & ~this_process().creation_mask; }
 
 }  // namespace abreast::guest

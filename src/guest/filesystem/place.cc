@@ -6,6 +6,7 @@
 
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/process.h"
 #include "guest/core/refusals.h"
 #include "guest/core/setbacks.h"
 #include "guest/files/descriptors.h"
@@ -15,14 +16,11 @@
 #include "guest/filesystem/disk/disk.h"
 #include "guest/filesystem/log.h"
 #include "guest/filesystem/stored_file.h"
-#include "guest/threads/process_id.h"
 
 namespace abreast::guest {
 namespace {
 
 constexpr int kMaxLinksFollowed = 40;
-
-Node* working = nullptr;
 
 void hold_in_image(Place& place, Node& node) {
   place.holder = Place::kImage;
@@ -101,20 +99,18 @@ long check_claim(const Place& place) {
   return claims::is_contested(path) ? refuse_contested(folder_of(path)) : 0;
 }
 
-std::array<char, PATH_MAX> programs_path;
-Digest programs_start;
-
 // With Linux's mark once it has been replaced, so that the link never leads to another program.
 long read_programs_link(char* text, size_t room) {
-  const size_t length = std::string_view(programs_path.data()).copy(text, room);
-  if (first_page_of(programs_path.data()) == programs_start) return length;
+  const size_t length = std::string_view(this_process().programs_path.data()).copy(text, room);
+  if (first_page_of(this_process().programs_path.data()) == this_process().programs_start)
+    return length;
   return length + std::string_view(" (deleted)").copy(text + length, room - length);
 }
 
 bool is_own_folder_in_proc(std::string_view name) {
   int number = 0;
   bool numeric = std::from_chars(name.begin(), name.end(), number).ptr == name.end();
-  return numeric ? names_this_process(number) : name == "thread-self";
+  return numeric ? this_process().has_had_id(number) : name == "thread-self";
 }
 
 long step(Place& place, std::string_view name, bool keep_link) {
@@ -123,7 +119,9 @@ long step(Place& place, std::string_view name, bool keep_link) {
   } else if (place.path.view() == "/proc/self" && !keep_link && (name == "root" || name == "cwd")) {
     // The real links would lead to the disk, past what the image has changed.
     place.path.cut_to(0);
-    if (long failure = name == "cwd" ? tree::path_of(*working, place.path) : 0) return failure;
+    if (long failure =
+            name == "cwd" ? tree::path_of(*this_process().working_folder, place.path) : 0)
+      return failure;
   } else if (name != ".") {
     if (place.path.view() == "/proc" && is_own_folder_in_proc(name)) {
       name = "self";
@@ -177,7 +175,7 @@ long walk(Place& place, std::string_view rest, LastLink last) {
 
 long walk_from(int folder_fd, std::string_view path, LastLink last, Place& place) {
   if (path.empty()) return -ENOENT;
-  Node* start = path[0] == '/' ? &tree::root() : working;
+  Node* start = path[0] == '/' ? &tree::root() : this_process().working_folder;
   if (path[0] != '/' && folder_fd != AT_FDCWD) {
     auto* file = find_file_of<StoredFile>(folder_fd);
     if (file == nullptr || !file->node().is_folder()) return wrong_file(folder_fd, ENOTDIR);
@@ -215,8 +213,9 @@ long find_existing(int folder_fd, const char* path, LastLink last, Place& place)
 }
 
 void note_programs_path() {
-  kernel(SYS_readlink, "/proc/self/exe", programs_path.data(), programs_path.size() - 1);
-  programs_start = first_page_of(programs_path.data());
+  kernel(SYS_readlink, "/proc/self/exe", this_process().programs_path.data(),
+         this_process().programs_path.size() - 1);
+  this_process().programs_start = first_page_of(this_process().programs_path.data());
 }
 
 long read_link(const Place& place, MutableBytes target) {
@@ -226,11 +225,12 @@ long read_link(const Place& place, MutableBytes target) {
   }
   if (!S_ISLNK(place.status.st_mode)) return -EINVAL;
   auto* text = reinterpret_cast<char*>(target.data());
-  if (path == "/proc/self") return std::to_chars(text, text + target.size(), process_id).ptr - text;
+  if (path == "/proc/self")
+    return std::to_chars(text, text + target.size(), this_process().id).ptr - text;
   if (path == "/proc/self/exe") return read_programs_link(text, target.size());
   if (path == "/proc/self/cwd") {
     Path folder;
-    if (long failure = tree::path_of(*working, folder)) return failure;
+    if (long failure = tree::path_of(*this_process().working_folder, folder)) return failure;
     return std::string_view(folder.for_kernel()).copy(text, target.size());
   }
   return place.node != nullptr ? place.node->read(target, 0) : disk::read_link(place.path, target);
@@ -260,10 +260,10 @@ Node* enter_machines_folder(std::string_view path) {
   return folder;
 }
 
-Node& working_folder() { return *working; }
+Node& working_folder() { return *this_process().working_folder; }
 
 void set_working_folder(HeldNode folder) {
-  const HeldNode before(std::exchange(working, folder.release()));
+  const HeldNode before(std::exchange(this_process().working_folder, folder.release()));
 }
 
 }  // namespace abreast::guest

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include "guest/core/process.h"
 #include "guest/core/resource_limits.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/transfer.h"
@@ -207,7 +208,7 @@ long StoredFile::lock_records(int command, struct flock& request) {
              .l_whence = SEEK_SET,
              .l_start = held->first,
              .l_len = held->last == INT64_MAX ? 0 : held->last - held->first + 1,
-             .l_pid = held->owner == nullptr ? process_id : -1};
+             .l_pid = held->owner == nullptr ? this_process().id : -1};
   return 0;
 }
 

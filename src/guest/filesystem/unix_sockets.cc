@@ -5,6 +5,7 @@
 #include "guest/core/gauges.h"
 #include "guest/core/identity.h"
 #include "guest/core/immortal.h"
+#include "guest/core/process.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/pipe_end.h"
@@ -221,7 +222,7 @@ long UnixSocket::get_option(int level, int name, OptionRoom room) {
     case SO_RCVBUF:
       return room.give<int>(PipeEnd::kMaxUnreadBytes);
     case SO_PEERCRED:
-      return room.give(ucred{process_id, own_user(), own_group()});
+      return room.give(ucred{this_process().id, own_user(), own_group()});
     default:
       return Socket::get_option(level, name, room);
   }

@@ -2,11 +2,11 @@
 
 #include <linux/rtnetlink.h>
 
+#include "guest/core/process.h"
 #include "guest/core/refusals.h"
 #include "guest/files/datagram_socket.h"
 #include "guest/files/descriptors.h"
 #include "guest/network/interfaces.h"
-#include "guest/threads/process_id.h"
 
 namespace abreast::guest {
 namespace {
@@ -152,7 +152,7 @@ class NetlinkSocket final : public DatagramSocket {
   }
 
   const int type_;
-  uint32_t port_ = process_id;
+  uint32_t port_ = this_process().id;
   uint32_t groups_ = 0;
 };
 

@@ -3,13 +3,12 @@
 #include <climits>
 
 #include "guest/core/gauges.h"
-#include "guest/core/immortal.h"
+#include "guest/core/process.h"
 #include "guest/core/window.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/bad_pointers.h"
 
 namespace abreast::guest {
-namespace {
 
 constexpr size_t kMaxAlarms = row_of(Limit::kTimers).most;
 
@@ -29,19 +28,29 @@ struct Alarm final : Timer, heap::Allocated {
   int overrun = 0;
 };
 
-Immortal<std::array<Alarm, ITIMER_PROF + 1>> interval_timers;
-std::span<Alarm*> created;  // by their numbers; empty until the first
+struct Alarms {
+  std::array<Alarm, ITIMER_PROF + 1> interval_timers;
+  std::span<Alarm*> created;  // by their numbers; empty until the first
+};
+
+namespace {
+
+Alarms& alarms() {
+  Alarms*& own = this_process().alarms;
+  if (own == nullptr) own = window::make_for_runtime<Alarms>();
+  return *own;
+}
 
 Alarm* interval_timer(int which) {
   constexpr std::array kSignals = {SIGALRM, SIGVTALRM, SIGPROF};
   if (which < ITIMER_REAL || which > ITIMER_PROF) return nullptr;
-  Alarm& alarm = (*interval_timers)[which];
+  Alarm& alarm = alarms().interval_timers[which];
   alarm.details = {.si_signo = kSignals[which], .si_code = SI_KERNEL};
   return &alarm;
 }
 
 Alarm* find_created(int id) {
-  return static_cast<size_t>(id) < created.size() ? created[id] : nullptr;
+  return static_cast<size_t>(id) < alarms().created.size() ? alarms().created[id] : nullptr;
 }
 
 }  // namespace
@@ -74,12 +83,12 @@ long sys_getitimer(int which, itimerval* setting) {
 long sys_timer_create(clockid_t clock, const sigevent* event, int* id) {
   if (!is_clock(clock)) return -EINVAL;
   if (!gauge(Limit::kTimers).has_room()) return refuse_at(Limit::kTimers, "timer_create", EAGAIN);
-  if (created.empty()) {
-    created = {static_cast<Alarm**>(window::take_for_runtime(kMaxAlarms * sizeof(void*))),
-               kMaxAlarms};
+  if (alarms().created.empty()) {
+    alarms().created = {static_cast<Alarm**>(window::take_for_runtime(kMaxAlarms * sizeof(void*))),
+                        kMaxAlarms};
   }
-  auto slot = std::ranges::find(created, nullptr);
-  int number = slot - created.begin();
+  auto slot = std::ranges::find(alarms().created, nullptr);
+  int number = slot - alarms().created.begin();
   sigevent usual{.sigev_value = {.sival_int = number}, .sigev_signo = SIGALRM};
   if (event == nullptr) event = &usual;
   bool silent = event->sigev_notify == SIGEV_NONE;
@@ -118,7 +127,7 @@ long sys_timer_getoverrun(int id) {
 
 long sys_timer_delete(int id) {
   if (find_created(id) == nullptr) return -EINVAL;
-  delete std::exchange(created[id], nullptr);
+  delete std::exchange(alarms().created[id], nullptr);
   --gauge(Limit::kTimers).used;
   return 0;
 }

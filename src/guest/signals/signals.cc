@@ -1,12 +1,19 @@
 #include "guest/signals/signals.h"
 
 #include "guest/core/identity.h"
+#include "guest/core/process.h"
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
+#include "guest/core/window.h"
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/interest.h"
 
 namespace abreast::guest {
+
+struct SignalActions {
+  std::array<SignalAction, kLastSignal + 1> by_number;
+};
+
 namespace {
 
 constexpr uint64_t kUncatchable = bit_of_signal(SIGKILL) | bit_of_signal(SIGSTOP);
@@ -17,22 +24,20 @@ constexpr uint64_t kIgnoredByDefault = bit_of_signal(SIGCHLD) | bit_of_signal(SI
                                        bit_of_signal(SIGTTIN) | bit_of_signal(SIGTTOU);
 constexpr size_t kMinAlternateStackBytes = 2048;
 
-std::array<SignalAction, kLastSignal + 1> actions;
-
 siginfo_t from_server(int signal, int code) {
   siginfo_t details{.si_signo = signal, .si_code = code};
-  details.si_pid = process_id;
+  details.si_pid = this_process().id;
   details.si_uid = own_user();
   return details;
 }
 
 long send_checked(pid_t process, std::optional<pid_t> thread_id, int signal, siginfo_t details) {
-  if (process != 0 && !names_this_process(std::abs(long{process}))) {
+  if (process != 0 && !this_process().has_had_id(std::abs(long{process}))) {
     return refuse("kill", "a guest can signal only itself", EPERM);
   }
   if (signal < 0 || signal > kLastSignal) return -EINVAL;
   bool stops = signal == SIGSTOP || signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU;
-  if (stops && actions[signal].is_default()) {
+  if (stops && action_for(signal).is_default()) {
     return refuse("kill", "a guest that stopped itself could never be continued", EPERM);
   }
   Thread* thread = thread_id ? find_thread(*thread_id) : nullptr;
@@ -43,11 +48,13 @@ long send_checked(pid_t process, std::optional<pid_t> thread_id, int signal, sig
 
 }  // namespace
 
-SignalAction& action_for(int signal) { return actions[signal]; }
+void start_signals() { this_process().signal_actions = window::make_for_runtime<SignalActions>(); }
+
+SignalAction& action_for(int signal) { return this_process().signal_actions->by_number[signal]; }
 
 bool is_ignored(int signal) {
-  return actions[signal].is_default() ? (bit_of_signal(signal) & kIgnoredByDefault) != 0
-                                      : !actions[signal].has_handler();
+  return action_for(signal).is_default() ? (bit_of_signal(signal) & kIgnoredByDefault) != 0
+                                         : !action_for(signal).has_handler();
 }
 
 const siginfo_t* send_signal(const siginfo_t& details, Thread* thread) {
@@ -55,17 +62,18 @@ const siginfo_t* send_signal(const siginfo_t& details, Thread* thread) {
     return (candidate.signals.blocked & bit_of_signal(details.si_signo)) == 0;
   };
   const bool for_process = thread == nullptr;
-  if (for_process) thread = all_threads().find(accepts);
+  if (for_process) thread = this_process().threads->all.find(accepts);
   bool accepted = thread != nullptr && accepts(*thread);
   if (accepted && is_ignored(details.si_signo)) return &details;
-  SignalQueue& queue = thread != nullptr ? thread->signals.pending : *process_pending;
+  SignalQueue& queue =
+      thread != nullptr ? thread->signals.pending : *this_process().pending_signals;
   const siginfo_t* queued = queue.add(details, for_process);
   if (queued == nullptr) return nullptr;
   if (accepted) {
     thread->signals.need_attention = true;
     wake_thread(*thread, Woken::kBySignal);
   } else {
-    wake_interested(&process_pending, UINT32_MAX);
+    wake_interested(this_process().pending_signals, UINT32_MAX);
     if (on_blocked_signal != nullptr) on_blocked_signal();
   }
   return queued;
@@ -75,7 +83,7 @@ void raise_signal(int signal) { send_signal(from_server(signal, SI_USER), runnin
 
 std::optional<siginfo_t> take_signal(uint64_t wanted) {
   auto details = running_thread->signals.pending.take(wanted);
-  return details ? details : process_pending->take(wanted);
+  return details ? details : this_process().pending_signals->take(wanted);
 }
 
 void set_blocked_signals(uint64_t mask) {
@@ -102,12 +110,12 @@ bool is_on_alternate_stack(uintptr_t stack_pointer) {
 long sys_rt_sigaction(int signal, const SignalAction* action, SignalAction* previous) {
   if (signal < 1 || signal > kLastSignal) return -EINVAL;
   if (action != nullptr && (bit_of_signal(signal) & kUncatchable) != 0) return -EINVAL;
-  SignalAction before = actions[signal];
-  if (action != nullptr) actions[signal] = *action;
+  SignalAction before = action_for(signal);
+  if (action != nullptr) action_for(signal) = *action;
   if (previous != nullptr) *previous = before;
   if (action == nullptr || !is_ignored(signal)) return 0;
-  process_pending->discard(bit_of_signal(signal));
-  all_threads().visit_while([&](Thread& thread) {
+  this_process().pending_signals->discard(bit_of_signal(signal));
+  this_process().threads->all.visit_while([&](Thread& thread) {
     thread.signals.pending.discard(bit_of_signal(signal));
     return true;
   });
@@ -151,7 +159,7 @@ long sys_rt_sigtimedwait(const uint64_t* wanted, siginfo_t* details, const times
     if (woken == Woken::kBySignal) return -EINTR;
     if (now_ns() >= deadline_ns) return -EAGAIN;
     Interest interest;
-    interest.start(&process_pending, UINT32_MAX);
+    interest.start(this_process().pending_signals, UINT32_MAX);
     const inner_waits::OutsideWait outside;
     woken = suspend_until(deadline_ns);
   }
@@ -184,7 +192,7 @@ long sys_kill(pid_t process, int signal) {
   return send_checked(process, std::nullopt, signal, from_server(signal, SI_USER));
 }
 
-long sys_tkill(pid_t thread, int signal) { return sys_tgkill(process_id, thread, signal); }
+long sys_tkill(pid_t thread, int signal) { return sys_tgkill(this_process().id, thread, signal); }
 
 long sys_tgkill(pid_t process, pid_t thread, int signal) {
   return send_checked(process, thread, signal, from_server(signal, SI_TKILL));

@@ -20,6 +20,8 @@ struct SignalAction {
   bool has_handler() const { return reinterpret_cast<uintptr_t>(handler) > 1; }  // 1 is SIG_IGN
 };
 
+void start_signals();
+
 SignalAction& action_for(int signal);
 bool is_ignored(int signal);
 

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "guest/core/immortal.h"
+#include "guest/core/process.h"
 #include "guest/core/refusals.h"
 #include "guest/core/window.h"
 #include "guest/files/descriptors.h"
@@ -11,7 +12,6 @@
 #include "guest/filesystem/stored_file.h"
 #include "guest/manager.h"
 #include "guest/tcp/socket.h"
-#include "guest/threads/process_id.h"
 
 namespace abreast::guest::descriptor_store {
 namespace {
@@ -149,7 +149,7 @@ bool pass_to_server(char** environment) {
     name_bytes += stored.name.size() + 1;
   });
   set_number(environment, 0, "LISTEN_FDS=", count);
-  set_number(environment, 1, "LISTEN_PID=", process_id);
+  set_number(environment, 1, "LISTEN_PID=", this_process().id);
   set_variable(environment, 2, "LISTEN_FDNAMES=", name_bytes, [](char* text) {
     for_each([&](const Stored& stored) {
       text += stored.name.copy(text, stored.name.size());

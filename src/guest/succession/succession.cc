@@ -1,6 +1,7 @@
 #include "guest/succession/succession.h"
 
 #include "guest/core/gauges.h"
+#include "guest/core/process.h"
 #include "guest/core/refusals.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/file_mappings.h"
@@ -40,9 +41,10 @@ void send_from_manager(int signal) {
 
 // Most such signals would kill both twins.
 bool is_unhandled(int signal) {
-  return !action_for(signal).has_handler() && all_threads().find([&](const Thread& thread) {
-    return (thread.signals.blocked & bit_of_signal(signal)) == 0;
-  }) != nullptr;
+  return !action_for(signal).has_handler() &&
+         this_process().threads->all.find([&](const Thread& thread) {
+           return (thread.signals.blocked & bit_of_signal(signal)) == 0;
+         }) != nullptr;
 }
 
 void publish_signals() { std::ranges::copy(signal_ids, control().signal_ids.begin()); }

@@ -5,6 +5,7 @@
 #include "guest/core/gauges.h"
 #include "guest/core/noted.h"
 #include "guest/core/patching.h"
+#include "guest/core/process.h"
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
 #include "guest/core/setbacks.h"
@@ -14,7 +15,6 @@
 #include "guest/threads/leases.h"
 #include "guest/threads/mutex_waits.h"
 #include "guest/threads/phase.h"
-#include "guest/threads/process_id.h"
 #include "guest/threads/thread.h"
 #include "guest/threads/turns.h"
 
@@ -49,7 +49,7 @@ void inject_delay() {
 void revive() {
   reseed_entropy(control().secret);
   control().secret = {};
-  change_process_id();
+  this_process().change_id();
 }
 
 void publish_progress() {

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "guest/core/heap.h"
-#include "guest/core/immortal.h"
 #include "guest/core/list.h"
+#include "guest/core/process.h"
 
 namespace abreast::guest {
 
@@ -42,12 +42,9 @@ class SignalQueue {
   List<Entry, &Entry::link> entries_;
 };
 
-// Those that every thread was blocking when they were sent.
-inline Immortal<SignalQueue> process_pending;
-
 struct ThreadSignals {
   // Among its own and the whole process's.
-  uint64_t waiting() const { return pending.signals() | process_pending->signals(); }
+  uint64_t waiting() const { return pending.signals() | this_process().pending_signals->signals(); }
   uint64_t due() const { return waiting() & ~blocked; }
 
   // Set whenever it may have something to do before it goes back to the server's code.

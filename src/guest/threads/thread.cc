@@ -33,6 +33,8 @@ Thread& add_thread(uintptr_t call_stack) {
   thread->id = last_id;
   thread->call_stack = call_stack;
   threads->push_back(*thread);
+  this_process().threads->all.push_back(*thread);
+  ++this_process().threads->count;
   gauge(Limit::kThreads).used = ++thread_count;
   return *thread;
 }
@@ -55,6 +57,8 @@ Thread::~Thread() {
 void Thread::fire(uint64_t) { wake_thread(*this, Woken::kByDeadline); }
 
 void start_threads() {
+  this_process().threads = window::make_for_runtime<ProcessThreads>();
+  this_process().pending_signals = window::make_for_runtime<SignalQueue>();
   Thread& first = add_thread(window::borrow(kCallStackBytes));
   running_thread = &first;
   size_t unused = 0;
@@ -112,7 +116,7 @@ long sys_exit_group(int status) {
 }
 
 long sys_exit(int status) {
-  if (thread_count == 1) return sys_exit_group(status);
+  if (this_process().threads->count == 1) return sys_exit_group(status);
   Thread& thread = *running_thread;
   // This call can't fail, so like Linux it ignores bad pointers.
   unless_it_faults([&] { release_robust_mutexes(thread); });
@@ -120,6 +124,7 @@ long sys_exit(int status) {
     unless_it_faults([&] { *thread.cleared_at_exit = 0; });
     wake_futex(thread.cleared_at_exit, 1);
   }
+  --this_process().threads->count;
   gauge(Limit::kThreads).used = --thread_count;
   end_running_thread();
 }

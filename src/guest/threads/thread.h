@@ -10,8 +10,8 @@
 #include "guest/core/frame.h"
 #include "guest/core/heap.h"
 #include "guest/core/list.h"
+#include "guest/core/process.h"
 #include "guest/core/timer.h"
-#include "guest/threads/process_id.h"
 #include "guest/threads/signal_queue.h"
 
 namespace abreast::guest {
@@ -88,10 +88,16 @@ struct Thread final : Timer, heap::Allocated {
   EntropyChoice entropy;
 
   ListLink all_link;
+  ListLink process_link;
   int id = 0;
   uint32_t* cleared_at_exit = nullptr;
   robust_list_head* robust_list = nullptr;
   ThreadSettings settings;
+};
+
+struct ProcessThreads {
+  List<Thread, &Thread::process_link> all;  // oldest first
+  size_t count = 0;
 };
 
 // On core 0, and so in the runtime.
@@ -100,12 +106,12 @@ inline Thread* running_thread = nullptr;
 inline const Thread& interrupted_thread() {
   return machine().core == 0 ? *running_thread : *static_cast<const Thread*>(cores::loan().thread);
 }
-inline size_t thread_count = 0;
+inline size_t thread_count = 0;  // of the whole guest
 
 // Makes the caller the first thread.
 void start_threads();
 
-// Oldest first.
+// Of the whole guest, oldest first.
 List<Thread, &Thread::all_link>& all_threads();
 Thread* find_thread(int id);
 
