@@ -59,6 +59,8 @@ So a kind is a patch that eases one check by just what its bug costs, and [judge
 
 Neither seed of P5 loses an answer or gives a wrong one. Both lie at the edge of [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md), under whose number they stand, and in both the check is stricter than the promise. Their patches could become the checks.
 
+About 20,000 fresh seeds with the options of the other tests had no failure. That is some three times what the gate draws, so rarer kinds may remain. One seed of `--overload` from another search, 80277358687492, is bug 178 too.
+
 ## The two tests that had failed
 
 **`VerifiedWarmSpare`: an old primary rejoined, and was not warm.** That was the product's fault. The image's thread hands its tracked writes over when it is stopped, but not when it found its link reset first, which it looks for every 20 ms.
@@ -76,6 +78,18 @@ The unchanged test then passed 14 of 14 runs, and 8 of 8 with answers that cost 
 ## Margins
 
 Each system test notes the share of each limit that it used: its clients' longest stalls, its waits for a status, its assertions on floats, and its whole time. `./run test --tightest` repeats the nearest while a real-time process takes a quarter of each core.
+
+The search of twenty tests, thirty times each, has yet to run: only about a third of the tests had margins, and few of those with a load. The four tightest ran three times each.
+
+| test | share of its limit | with stolen time |
+|---|---|---|
+| `Lines`, a round trip of over a second | 93% of its bytes | passed |
+| `Lines`, a thin line | 90% of its bytes | passed |
+| `SlowEtcd`, answers that come a little late | a stall of 1,550 ms | passed |
+| `Failover`, false alarms of the fast profile | a stall of 1,240 ms | **one stall of 2,015 ms,** on four cores where it asks for six |
+
+That stall began as the primary was frozen, and its length fits a dial that lost two SYNs. The second would have come as the new primary's joiner caught up. There was no capture, so the cause is not proved, and it is not fixed. Nothing was wrong or reset.
+Most other tests with a load stall for about 1,030 ms, which is one lost SYN. So their margin is one more.
 
 ## Every change to a test's cores or draws
 

@@ -23,6 +23,7 @@ import json
 import os
 import random
 import socket
+import time
 import unittest
 from pathlib import Path
 
@@ -40,8 +41,6 @@ ALONE = 1 << 16
 # Enough for every client's default cards, and only 32 MiB to copy.
 CARDS = 131_072
 assert CARDS > SPARE_CARD + 1
-
-LEAST_UNIX_TIME = 10**9
 
 
 def folder_of(test_id):
@@ -76,8 +75,10 @@ class SystemTest(unittest.TestCase):
 
     def _note_margin(self, less, more):
         # Times and rates are floats. Counts, which are often just one apart, are not.
-        if {type(less), type(more)} in ({float}, {float, int}) and more < LEAST_UNIX_TIME:
-            margins.note(self.folder, "an assertion", less, more)
+        if {type(less), type(more)} in ({float}, {float, int}):
+            is_moment = any(abs(more - clock()) < self.timeout_s for clock in (time.time, time.monotonic))
+            if not is_moment:
+                margins.note(self.folder, "an assertion", less, more)
 
     def assertLess(self, a, b, msg=None):
         self._note_margin(a, b)
