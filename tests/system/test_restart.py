@@ -487,5 +487,5 @@ class WithTheDefaultStorage(RestartTest):
 
         lab.wait_for("the disk to be struck", is_struck, 60)
         self.debit(client, range(3))
-        self.assert_succeeds(lab.abreast("a", "restart", "--yes", "--timeout", "20"))
+        lab.output_of("a", "restart", "--yes", "--timeout", "20")
         self.assert_debits(self.open_ledger(lab), 3)

@@ -66,7 +66,7 @@ class LinkCertificates(UpkeepTest):
     def test_a_survivor_takes_a_joiner_from_a_new_authority(self):
         lab = self.start_lab()
         with self.load(lab):
-            machines.make_certificates(lab.layout, "ab")
+            machines.make_certificates(lab.layout, "abk")
             time.sleep(TAKEN_UP_S)
             self.assertTrue(lab.status()["protected"])
             self.fail_over(lab)
