@@ -236,6 +236,16 @@ void Recovery::watch() {
   }
   choose_source();
   if (!service_is_down()) return;
+  // A replica whose disk lacks a cleared commit may have lost later ones that it had confirmed too.
+  // So it may have no part in electing less than another machine has offered.
+  const std::string& name = replica_.settings.name;
+  const Table table = seats_.table();
+  if (record_->disk_of(name) != nullptr && has_checkpoint() &&
+      replay_.value().position() < table.floor()) {
+    for (const Seat& seat : record_->seats) {
+      if (const Word* word = table.sitting_in(seat)) replica_.seats.note_cleared(word->stock.offer);
+    }
+  }
   survey_source();
   if (is_looking_at_disk()) {
     note_ = "The service is down. Looking at this machine's disk.";
