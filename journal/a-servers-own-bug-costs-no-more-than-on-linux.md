@@ -33,11 +33,18 @@ Two rules choose between twins:
 - **A primary whose server ends steps down if it has a backup,** as before. The backup may be sound. If its server ends too, it is by then the last copy, or soon will be, and stays.
 - **A backup whose server ends stays, and is overwritten.** It has all that was released, and the primary may be about to crash too. Were it to give up its place, as it used to, the two would race to throw away the last copy.
 
+That second rule first lost memory. An ended server has no busy threads, so beside it a sound primary with a spinning thread looked hung, was held at its cut, and was replaced by the ended twin. `RunawayGuard` now takes such a twin for none.
+A primary also keeps its guest while it is swapping the record, since the swap may be putting its backup out.
+
 The guest reports only its own server's end, and not one that it has been copied. Otherwise a pair with an ended server would change primaries for ever.
+
+In periodic mode the backup has not run a fatal request. If the survivor has a new backup before the client repeats it, each repeat costs one more failover and nothing else, as it did before. My first test expected an ended server there, and passed only when the repeat won that race.
 
 A restart resets every connection, also those that wait to be accepted and those in the store. At first it passed them on as a deploy does. But a client that dials again with the fatal request would then crash each new server in its trial, and no restart could succeed.
 
 A server that has served nobody still ends its guest, so that a wrong command ends `abreast run` with its reason. So does a fault inside the runtime, or a check of its own that fails: its state can't be trusted then.
+
+With 578 MiB of cards, on four crowded cores for the whole lab, one restart took 0.8 s without storage and one 10.9 s with it, of which the load and the hand-over were about 2 s. The image was no larger afterwards.
 
 ## Why the rest is a limit
 

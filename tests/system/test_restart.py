@@ -195,7 +195,8 @@ class WithoutStorage(RestartTest):
     def test_so_does_one_in_periodic_mode_beside_a_spare(self):
         lab, client = self.start_paid(mode="periodic", spares=1)
         lab.wait_warm(30)
-        client.sendall(b"os._exit(0)")
+        # A request that ended it at once would be in no checkpoint, and might cost only a failover.
+        self.assertIsNone(ask(client, "threading.Timer(1, os._exit, [0]).start()"))
         own_bugs.wait_until_ended(lab)
         own_bugs.assert_restart_keeps(self, lab, 1)
 
@@ -225,6 +226,9 @@ class WithoutStorage(RestartTest):
         address = ask(client, "ctypes.addressof(fuse)")
         watch = "[time.sleep(0.05) for _ in iter(lambda: fuse.value, b'!')], os.abort()"
         ask(client, f"threading.Thread(target=lambda: ({watch})).start()")
+        # A twin that has ended has no such thread, and must not seem the sounder for that.
+        ask(client, "threading.Thread(target=ctypes.CDLL(None).pthread_spin_lock, args=[(ctypes.c_int * 1)()]).start()")
+        time.sleep(1.5)
         for payments, role in enumerate(["backup", "primary"], 2):
             before = lab.wait_protected(20)
             with open(f"/proc/{before['machines'][before[role]]['guest_pid']}/mem", "r+b", buffering=0) as memory:

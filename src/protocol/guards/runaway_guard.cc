@@ -53,6 +53,7 @@ void RunawayGuard::primary_consumed(const wire::Consumed& consumed, Time resumed
 void RunawayGuard::backup_consumed(const wire::Consumed& consumed) {
   backup_runaways_ = consumed.runaway_threads;
   backup_deadlocks_ = consumed.deadlocks;
+  twin_has_ended_ = consumed.phase == wire::ServerPhase::kEnded;
   time_twins_jobs(consumed.batch);
   compare();
   if (backup_runaways_ >= twins_most()) {
@@ -120,7 +121,7 @@ bool RunawayGuard::delays_cut() const {
 }
 
 bool RunawayGuard::suspects_primary() const {
-  return twin_runs() && primary_runaways_ > std::max(excused(), twins_most());
+  return twin_runs() && !twin_has_ended_ && primary_runaways_ > std::max(excused(), twins_most());
 }
 
 void RunawayGuard::guard(uint64_t cut) {

@@ -82,7 +82,8 @@ class RunawayGuard {
     uint8_t deadlocks = UINT8_MAX;
   };
 
-  bool has_backup() const { return record_.backup.has_value(); }
+  // A twin whose server has ended has no such threads, but is none to go on from.
+  bool has_backup() const { return record_.backup.has_value() && !twin_has_ended_; }
   bool twin_runs() const { return settings_.mode == Mode::kLockstep && !twin_rests_; }
   void compare();
   void time_twins_jobs(uint64_t batch);
@@ -99,6 +100,7 @@ class RunawayGuard {
   const Record& record_;
   const Settings& settings_;
   bool twin_rests_ = false;
+  bool twin_has_ended_ = false;
   uint8_t primary_runaways_ = 0;
   uint8_t backup_runaways_ = 0;
   uint8_t backup_deadlocks_ = 0;

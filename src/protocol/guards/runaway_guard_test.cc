@@ -57,6 +57,14 @@ TEST_F(RunawayGuardTest, ShortComputationsDoNotAddUp) {
   EXPECT_FALSE(guard.needs_twin());
 }
 
+TEST_F(RunawayGuardTest, ATwinWhoseServerHasEndedShowsNothingAgainstThePrimary) {
+  finish_batch_after(1ms, 1);
+  guard.backup_consumed({.batch = 1});
+  EXPECT_TRUE(guard.suspects_primary());
+  guard.backup_consumed({.batch = 1, .phase = wire::ServerPhase::kEnded});
+  EXPECT_FALSE(guard.suspects_primary());
+}
+
 TEST_F(RunawayGuardTest, ALongJobMayTakeTwiceAsLongAsItsTwinsAndThenBringsThatIntoStep) {
   guard.backup_consumed({.runaway_threads = 1, .batch = 1});
   finish_batch_after(3s, 1);

@@ -31,9 +31,10 @@ static bool may_go_back_to_disks(const Replica& replica) {
   return record.primary != replica.self || record.disk_of(replica.settings.name) != nullptr;
 }
 
+// A swap that is under way may be putting that backup out.
 static bool is_primary_with_backup(const Replica& replica) {
   return replica.session && replica.session->record().primary == replica.self &&
-         replica.session->record().backup;
+         replica.session->record().backup && !replica.session->swapping();
 }
 
 Node::Node(Environment& environment, Settings settings, Time now)
