@@ -538,7 +538,9 @@ class BadDisks(PowerCutTest):
         lab.fault("restart")
         processes.wait_until_gone([lab.state().nodes[machine].process for machine in "ab"], 30)
         for machine in "ab":
-            self.assertRegex(lab.log(machine).splitlines()[-1], re.compile("key", re.IGNORECASE))
+            # The lab's disk shares the log, and libfuse may complain as that is unmounted.
+            lines = [line for line in lab.log(machine).splitlines() if not line.startswith("fuse: ")]
+            self.assertRegex(lines[-1], re.compile("key", re.IGNORECASE))
         key.write_text(right)
         lab.fault("restart")
         self.assertEqual(count(), 2)
