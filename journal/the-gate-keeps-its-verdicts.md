@@ -60,6 +60,8 @@ So a kind is a patch that eases one check by just what its bug costs, and [judge
 Neither seed of P5 loses an answer or gives a wrong one. Both lie at the edge of [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md), under whose number they stand, and in both the check is stricter than the promise. Their patches could become the checks.
 
 About 20,000 fresh seeds with the options of the other tests had no failure. That is some three times what the gate draws, so rarer kinds may remain. One seed of `--overload` from another search, 80277358687492, is bug 178 too.
+The gate's own overloads at `62e35a90` then had two failures. 71066778869296 is [bug 412](bug-412-a-full-network-is-taken-for-something-else.md), a wrong reason on a full network, which is now a fifth kind.
+In 71066778869516 a thin link let no pair form, and a client stalled before any claim. So the sign of bug 178 is now the summons too. Both runs pass with their patches.
 
 ## The two tests that had failed
 
