@@ -19,6 +19,7 @@ constexpr Duration kMachinesDecideWithin = 25s;
 
 struct Options {
   bool revive = false;
+  bool without_silent = false;
   bool confirmed = false;
 };
 
@@ -113,6 +114,12 @@ bool restore_from_disks(const config::Config& config, const Options& options) {
         "to revive, and nothing was changed. Start a machine that has one, or give `abreast "
         "restore` an archive.");
   }
+  if (options.without_silent && revival.lacks_only_bystanders()) {
+    daemon::replace_record(config, old, revival.without_silent());
+    fmt::print("Wrote the record of {}. The latest disk now brings it back.\n",
+               config.service.name);
+    return true;
+  }
   if (!options.revive) {
     throw Error(
         "The disks may lack the latest state. Start every machine: the service then comes back by "
@@ -185,6 +192,11 @@ void add_restore_record_command(CLI::App& app) {
   CLI::Option* revive = command->add_flag("--revive", options->revive,
                                           "Serves this replica's state even if it may be stale, "
                                           "with fresh entropy and every connection reset");
+  // This gains a return with connections kept. It is off because the silent seat may be all that
+  // knows of a later state, if a disk and etcd have both been put back. Use it where neither has.
+  // journal/three-seats.md
+  command->add_flag("--without-silent", options->without_silent,
+                    "Serves from the two disks that answer, though the third seat is silent");
   command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name")
       ->needs(revive);
 }

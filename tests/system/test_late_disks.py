@@ -82,6 +82,22 @@ class LateDisks(PowerCutTest):
         self.assertFalse(serves)
         self.assert_returns_with_all(lab, count)
 
+    def test_an_operator_can_do_without_a_silent_third_seat_and_connections_carry_on(self):
+        lab, number = self.start_counter(spares=1)
+        self.assertEqual(number(), 1)
+        wait_steady(lab)
+        before = lab.status()
+        time.sleep(3)  # until the third seat has freed its tail
+        lab.fault("kill all")
+        self.boot(lab, *MEMBERS, before["primary"], before["backup"])
+        lab.wait_for(
+            "the note",
+            lambda now: any("--without-silent" in (its or {}).get("note", "") for its in now["machines"].values()),
+            20,
+        )
+        self.assert_succeeds(lab.abreast(before["primary"], "restore-record", "--without-silent"))
+        self.assertEqual(number(), 2)
+
     def test_only_a_revival_serves_it_without_that_machine(self):
         lab, count, _ = self.boot_an_old_copy_alone()
         lab.wait_for("the advice", lambda _: "If b is gone for good" in lab.log("a"))

@@ -53,6 +53,28 @@ std::vector<std::string> Revival::silent() const {
   return names;
 }
 
+bool Revival::lacks_only_bystanders() const {
+  const std::map<std::string, std::string> holders = latest_.value().holders();
+  const Testimony* best = furthest();
+  const auto is_ahead = [&](const Testimony& each) {
+    return knows_history(each) && each.floor > best->recoverable.value().position;
+  };
+  return best != nullptr && std::ranges::none_of(witnesses_, is_ahead) &&
+         std::ranges::none_of(silent(), [&](const auto& name) { return holders.contains(name); }) &&
+         std::ranges::count_if(witnesses_, [&](const Testimony& each) {
+           return knows_history(each) && each.last_commit != store::Position{};
+         }) > 1;
+}
+
+Record Revival::without_silent() const {
+  Record record = revived();
+  const bool was_revival =
+      latest_.value().reason == kRevivedReason &&
+      furthest()->recoverable.value().position.restoration < latest_->restoration;
+  if (!was_revival) record.reason = kRecoveredReason;
+  return record;
+}
+
 // It names no process, so a replica that was only frozen can't take it for its own. Its disks must
 // all be heard before any serves, so a keeper is among them.
 Record Revival::revived() const {

@@ -20,6 +20,11 @@ class Revival {
   const Testimony* furthest() const;  // which could bring back the latest state
   // The record's machines that have not answered, by their names.
   std::vector<std::string> silent() const;
+  // All of the record's holders have answered, and the furthest has all that any knows to have been
+  // cleared. So only a silent seat could show that the state is old.
+  bool lacks_only_bystanders() const;
+  // From which the furthest then brings the service back, with its connections.
+  Record without_silent() const;
   // From which the furthest revives the service.
   Record revived() const;
 

@@ -83,7 +83,7 @@ void Recovery::stand(Standing& standing) const {
 
 void Recovery::testify(Testimony& testimony) const {
   testimony.is_undecided = is_looking_at_disk();
-  testimony.is_recovering = step_ >= Step::kReady && !cannot_load();
+  testimony.is_recovering = step_ >= Step::kReady && offer() != store::Position{};
   if (source_ && !cannot_load())
     testimony.recoverable = {source_->position, Duration(source_->mark.unix_ns) / 1ms};
 }
@@ -212,7 +212,8 @@ void Recovery::watch_load() {
 
 // It goes on trying, and the first machine to claim the service has it.
 bool Recovery::cannot_load() const {
-  return refusal_ || replica_.disk.tries_to_load() > kTriesBeforeMakingWay ||
+  return refusal_ || !replica_.environment.keeper_status().trouble.empty() ||
+         replica_.disk.tries_to_load() > kTriesBeforeMakingWay ||
          clocks_.awake > load_moved_at_ + kDiskThatCountsAnswersWithin;
 }
 
@@ -354,13 +355,23 @@ std::optional<std::string> Recovery::lack_of_second() const {
   const Table table = seats_.table();
   if (!needs_vote(table)) return std::nullopt;
   std::vector<std::string> names;
+  bool awaits_third = false;
   for (const Seat& seat : record_.value().seats) {
     if (table.is_own(seat)) continue;
     const Word* word = table.sitting_in(seat);
     if (word != nullptr && word->stance.may_vote() &&
-        word->stock.furthest() <= source_.value().position)
-      return std::nullopt;
-    names.push_back(seat.name);
+        word->stock.furthest() <= source_.value().position) {
+      if (may_elect_together(table.own.stance, word->stance)) return std::nullopt;
+      awaits_third = true;
+    } else {
+      names.push_back(seat.name);
+    }
+  }
+  if (awaits_third && !names.empty()) {
+    return fmt::format(
+        "The service is down. Waiting to hear {0}, which is silent, and may know that it went on. "
+        "Start {0}. Failing that, `abreast restore-record --without-silent` serves without it.",
+        names.front());
   }
   return fmt::format(
       "The service is down. It takes the word of {}, with its disk, that nothing is later than "

@@ -19,8 +19,8 @@
 #include "protocol/link/status.h"
 #include "protocol/link/switchover.h"
 #include "protocol/lockstep/comparator.h"
-#include "protocol/membership/arbiter_session.h"
 #include "protocol/membership/testimony.h"
+#include "protocol/seats/arbiter_session.h"
 
 namespace abreast::replica {
 

@@ -167,6 +167,17 @@ TEST_F(SeatsTest, RestartedSeatThatHearsOnlyThePrimaryBacksItOnlyInANewEpoch) {
   EXPECT_TRUE(all['A'].seats.counts("C"));
 }
 
+TEST_F(SeatsTest, TwoSeatsThatWereBothRestartedWaitForTheThird) {  // bugs 960 and 1170
+  const store::KeeperStatus thirds = all['C'].disk;
+  all.kill('C');
+  for (char name : {'A', 'B'}) all.start(name, all[name].disk);
+  all.run(500ms);
+  EXPECT_EQ(all.claim('A', {0, 1, 9}), Claim::kAsking);
+  all.start('C', thirds);
+  all.run(500ms);
+  EXPECT_EQ(all['A'].seats.claim(), Claim::kWon);
+}
+
 TEST_F(SeatsTest, WipedMachineHasNoSeatWithoutTheConsentOfBothOthers) {
   all['B'].promise_held = true;
   all.start('C');

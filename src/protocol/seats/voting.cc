@@ -10,7 +10,7 @@ constexpr Duration kThirdChoosesWithin = 150ms;
 
 bool is_safe(const Table& table, const Stance& theirs) {
   const Stance& ours = table.own.stance;
-  return ours.may_vote() && theirs.may_vote() && table.lists(theirs.seat_id) &&
+  return may_elect_together(ours, theirs) && table.lists(theirs.seat_id) &&
          theirs.claim.restoration == table.record.restoration &&
          theirs.claim.term() > ours.promised.term() &&
          theirs.claim.epoch >= first_free_epoch(table, theirs.claim.claimant) &&
@@ -44,6 +44,13 @@ bool outranks(const Word& one, const Word& other) {
 }
 
 }  // namespace
+
+bool may_elect_together(const Stance& one, const Stance& other) {
+  const auto knows = [](const Stance& seat) {
+    return seat.memory == Memory::kSure || seat.is_replica();
+  };
+  return one.may_vote() && other.may_vote() && (knows(one) || knows(other));
+}
 
 Memory memory_by_hearing(const Table& table) {
   const Record& record = table.record;

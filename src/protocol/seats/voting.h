@@ -19,6 +19,9 @@ inline constexpr Duration kClaimantsTurn = 600ms;
 // rests on that, but one machine at a time should have the service's address.
 inline constexpr Duration kBackingLasts = 400ms;
 
+// Two seats that have both been restarted wait for the third. One of their disks may have gone back
+// together with the arbiter, and then nobody else knows of the epoch that it has forgotten.
+bool may_elect_together(const Stance& one, const Stance& other);
 // By those that this machine has heard since its start, in whatever life.
 Memory memory_by_hearing(const Table& table);
 // The least epoch that no seat is known to have promised to anybody but that claimant.

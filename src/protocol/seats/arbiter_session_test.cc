@@ -1,4 +1,4 @@
-#include "protocol/membership/arbiter_session.h"
+#include "protocol/seats/arbiter_session.h"
 
 #include <gtest/gtest.h>
 
