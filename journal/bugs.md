@@ -475,3 +475,4 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1206, 1210, 1212 | [Logs and volumes could not change, and `check` and `init` misled](data-belongs-in-a-volume.md) | fixed |
 | 1207 | [Slow disks showed in no metric](timing-what-answers-wait-for.md) | fixed |
 | 1208, 1209, 1213, 1214 | [Six things that the operator was told wrongly](bug-1208-six-false-words.md) | fixed |
+| 1215 | [A backup's estimate of the service's clock ran ahead](bug-1215-a-backups-clock-ran-ahead.md) | **open**, wholly or in part |
