@@ -80,7 +80,7 @@ So a pass says little about times, and a missed time may not be the product's fa
 | fleet | 23 | 2 | 9 |
 | input_log | 12 | 2 |  |
 | joiners | 2 |  |  |
-| keepers | 10 | 4 |  |
+| keepers | 13 | 1 |  |
 | lab | 15 |  |  |
 | lab_machines | 11 |  |  |
 | last_copy | 11 |  |  |
@@ -99,7 +99,7 @@ So a pass says little about times, and a missed time may not be the product's fa
 | upkeep | 25 | 4 |  |
 | volumes | 1 |  | 20 |
 | warm_spare | 14 |  |  |
-| **all** | 433 | 33 | 511 |
+| **all** | 436 | 30 | 511 |
 
 Not run at all: backoff, bad_input, both_hear, bulk, changed_settings, clock, comparison, cores, crafted_pages, crowded_hosts, datagrams, doctor, failing_disks, files, fleet_files, freed_memory, gateways, go, heavy_writing, images, limits, memcached, middleboxes, missed_writes, mount, mount_calls, mount_histories, names, nginx, overload, own_code, patched_stores, redis, reservations, routers, security_clients, security_hardening, separate_machines, sick_machines, signal, slow_paths, small_writes, sockets, stored_latency, strangers, stray_signals, stuck_logs, surge, threads, tight_network, updates, upgrade.
 
@@ -120,7 +120,7 @@ Not run at all: backoff, bad_input, both_hear, bulk, changed_settings, clock, co
 | a renamed machine; a forgotten claim; a replay that never matches | A lost piece of advice; two notes that fill the log; `restore-record` succeeds though nothing serves. |
 
 **Failures that have not been traced.** Each showed main loops that waited for a processor, and needs a run on quiet cores: `cut clients` with storage (stalls of 2.7 and 3.8 s), random faults in a fleet, two deploys,
-saving during compactions, logins to etcd, and the last run of `test_keepers`, all of which had passed before. Two long schedules of faults were cut short. The fleet of fifty pairs has not run since the keeper's address was mended.
+saving during compactions, and logins to etcd. The five tests of a failure in two steps had all passed. On the last build four of them failed with six labs at once, and passed with two. The fifth then failed before its fault, since its spare was not warm within 10 s. Two long schedules of faults were cut short. The fleet of fifty pairs has not run since the keeper's address was mended.
 
 **Not built**
 
