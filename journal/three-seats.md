@@ -30,7 +30,7 @@ The floor also replaces the notices of how far each disk had come: the third sea
 
 ## What the first drafts had wrong
 
-The model found the first five, and the simulator all but the last of the rest.
+The model found the first five, and the simulator and the real programs the rest.
 
 - A restarted seat that had heard only the primary went on backing the same epoch. It may have forgotten a
   vote whose swap is still on its way. Now it only votes (`Memory::kCold`), and the primary begins a new epoch.
@@ -46,6 +46,9 @@ The model found the first five, and the simulator all but the last of the rest.
 - A lone primary's backing lasted 750 ms, and a rival was helped after 200. No answer was wrong, but two machines
   spoke (seed 427). Now 400 and 440.
 - With only two seats, one of them wiped, the other waited for a vote that could never come (seed 26).
+- The floor covered only checkpoints, so an input log that was put back went unseen. The backup now raises it by what
+  both logs have let leave. A replay stops at the last batch that told a client anything, which left two seeds of
+  500 below that floor for ever, so a disk is judged by the end of its log.
 - Two restarted seats went on without the third, once they had heard the record's holders. On the real programs, one
   disk and etcd put back together then served an old state, where the last release had waited (bugs 960 and 1170).
   Now they wait for the third, or for `restore-record --without-silent`.
@@ -66,10 +69,7 @@ over an etcd that is behind.
 
 ## What is left
 
-- **An old state can serve, which the last release refused.** With `storage.mode = "log"`, the floor covers only
-  checkpoints. One disk wiped and the other's input log put back loses the logged answers
-  (`test_input_log`, `test_a_disk_whose_log_has_been_put_back_does_not_serve`, red).
-- **`abreast save` can save an old state, likewise.** After `abreast stop` no machine runs to give the floor, so a store that
+- **`abreast save` can save an old state, which the last release refused.** After `abreast stop` no machine runs to give the floor, so a store that
   was put back passes (`test_nor_is_one_that_has_been_put_back_to_an_older_copy`, red). The stop's confirmation in etcd could carry it.
 - The third seat syncs its floor once a second. One disk wiped and the other put back by less than that is not seen,
   where the notices in etcd lagged by 250 ms.

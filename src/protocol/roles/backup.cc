@@ -425,7 +425,11 @@ void Backup::keep_disk() {
   if (stance_ != Stance::kPromoted) seal_log();
   if (!has_clearance_) return;  // after a switchover, the primary must be the first to speak
   const Saved saved = durability_.follow(term_, enrolled());
-  replica_.seats.note_cleared(durability_.cleared());
+  // Only this replica knows how far both input logs have let output go beyond the commits.
+  store::Position cleared = durability_.cleared();
+  if (cleared.epoch == epoch_ && durability_.safe_through() <= replica_.disk.logged_batch())
+    cleared.batch = std::max(cleared.batch, durability_.safe_through());
+  replica_.seats.note_cleared(cleared);
   replica_.outflow.gate().open_through(durability_.safe_through());
   if (std::exchange(reported_saved_, saved) != saved) send(saved);
 }

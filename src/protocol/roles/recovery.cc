@@ -77,7 +77,7 @@ void Recovery::stand(Standing& standing) const {
   const bool awaits_seat = has_checkpoint() && seats_.own_word().stance.is_seated == 0 &&
                            clocks_.awake < opened_at_ + kDiskAnswersWithin;
   standing.is_undecided = is_looking_at_disk() || awaits_seat;
-  if (has_checkpoint()) standing.log = replay_.value().position();
+  if (has_checkpoint()) standing.log = logs_end();
   standing.offer = offer();
 }
 
@@ -108,6 +108,7 @@ void Recovery::look_at_disk() {
   if (found->condition == Condition::kWhole) {
     auto input = replica_.environment.take_logged_input(found->mark.position);
     if (!input) return;
+    logged_batch_ = input->last_batch;
     replay_.emplace(replica_, found->mark, std::move(*input));
   }
   found_ = found;
@@ -127,6 +128,13 @@ bool Recovery::is_looking_at_disk() const {
 
 bool Recovery::has_checkpoint() const {
   return found_ && found_->condition == Condition::kWhole && own_service_;
+}
+
+// A replay stops at the last batch that told a client anything, and a floor may lie beyond that.
+store::Position Recovery::logs_end() const {
+  store::Position end = replay_.value().position();
+  end.batch = std::max(end.batch, logged_batch_);
+  return end;
 }
 
 // This machine too.
@@ -159,7 +167,7 @@ std::optional<store::LoadPlan> Recovery::plan_for(const Word& keeper) const {
 
 void Recovery::choose_source() {
   std::optional<store::LoadPlan> best;
-  store::Position position = has_checkpoint() ? replay_.value().position() : store::Position{};
+  store::Position position = has_checkpoint() ? logs_end() : store::Position{};
   for (const Word* keeper : keepers()) {
     if (keeper->stock.tail.last() <= position) continue;
     if (std::optional<store::LoadPlan> plan = plan_for(*keeper)) {
@@ -242,7 +250,7 @@ void Recovery::watch() {
   const std::string& name = replica_.settings.name;
   const Table table = seats_.table();
   if (record_->disk_of(name) != nullptr && has_checkpoint() &&
-      replay_.value().position() < table.floor()) {
+      logs_end() < table.floor()) {
     for (const Seat& seat : record_->seats) {
       if (const Word* word = table.sitting_in(seat)) replica_.seats.note_cleared(word->stock.offer);
     }

@@ -72,6 +72,7 @@ class Recovery {
   void look_at_disk();
   bool is_looking_at_disk() const;
   bool has_checkpoint() const;
+  store::Position logs_end() const;
   std::vector<const Word*> keepers() const;
   std::optional<store::LoadPlan> plan_for(const Word& keeper) const;
   void choose_source();
@@ -115,6 +116,7 @@ class Recovery {
   std::optional<store::Found> found_;
   std::optional<ServiceDescription> own_service_;
   std::optional<RollForward> replay_;  // with a whole checkpoint, and of the source once loading
+  uint64_t logged_batch_ = 0;          // the last in its own input log
   std::optional<Source> source_;
   std::optional<std::string> keepers_flaw_;
   std::optional<std::string> refusal_;
