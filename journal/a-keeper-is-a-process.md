@@ -120,7 +120,7 @@ Not run at all: backoff, bad_input, both_hear, bulk, changed_settings, clock, co
 | a renamed machine; a forgotten claim; a replay that never matches | A lost piece of advice; two notes that fill the log; `restore-record` succeeds though nothing serves. |
 
 **Failures that have not been traced.** Each showed main loops that waited for a processor, and needs a run on quiet cores: `cut clients` with storage (stalls of 2.7 and 3.8 s), random faults in a fleet, two deploys,
-saving during compactions, and logins to etcd. The five tests of a failure in two steps had all passed. On the last build four of them failed with six labs at once, and passed with two. The fifth then failed before its fault, since its spare was not warm within 10 s. Two long schedules of faults were cut short. The fleet of fifty pairs has not run since the keeper's address was mended.
+saving during compactions, and logins to etcd. The five tests of a failure in two steps had all passed. On the last build four of them failed with six labs at once, and passed with two. The fifth then failed before its fault, since both disks were slow, and the pair was not protected within 10 s. Two long schedules of faults were cut short. The fleet of fifty pairs has not run since the keeper's address was mended.
 
 **Not built**
 
