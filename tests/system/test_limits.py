@@ -136,11 +136,13 @@ class Limits(SystemTest):
         for name, (call, error) in makers.items():
             with self.subTest(name):
                 gauge = lab.status()["limits"][name]
-                for limit in (gauge["used"] + 16, gauge["used"] + 20):
+                for refusals, limit in enumerate((gauge["used"] + 16, gauge["used"] + 20), 1):
                     lab.output_of("a", "limits", "--set", f"{gauge['setting']}={limit}")
                     outcome = ask(client, f"[held.append({call}) for _ in range(100)]")
                     self.assertEqual(outcome, error or "ZeroDivisionError")
-                    now = lab.status()["limits"][name]
+                    # A guest publishes its gauges just after its answers.
+                    counted = lab.wait_for("the refusal", lambda status: status["limits"][name]["refusals"] >= refusals)
+                    now = counted["limits"][name]
                     self.assertEqual(now["used"], limit)
                 self.assertEqual(now["refusals"], 2)
 
