@@ -23,4 +23,4 @@ What still costs more than on Linux is no limit, and stays in the known issues a
 | Two cores for tests without a timed load | No assertion or limit changed. Tests of threads keep their cores. |
 | No thread sanitizer for src/protocol and the simulator | A search found no thread in them, but the simulator's own, which share only a count. |
 | Seeded fault schedules, property tests and fuzzers | As strict for one run. A second run of the same files finds nothing new, so `--search` must be run too. |
-| Up to three failing seeds of known kinds | **Less strict than before, by design:** such a seed used to fail the gate. Each must pass every check to its end with one check eased, so it can hide only that. Any stall of up to 4 s that has the signs of bug 178 is taken for it. |
+| A few failing seeds of known kinds | **Less strict than before, by design:** such a seed used to fail the gate. Each must pass every check to its end with one check eased, so it can hide only that. Any stall of up to 4 s that has the signs of bug 178 is taken for it. |

@@ -48,7 +48,7 @@ So a kind is a patch that eases one check by just what its bug costs, and [judge
 
 1. The complaint matches, and the trace has the bug's signs.
 2. With the patch, the same run goes on and passes every check.
-3. The test has three such failures at most.
+3. The test has one such failure at most, and one more for each 2,000 runs. It was three, until [a review](a-review-of-the-changed-tests.md).
 
 | seeds, at `ec15c365` | the trace | the patch |
 |---|---|---|

@@ -135,7 +135,6 @@ def link_of(path):
 
 
 class AsOnADisk(VolumeTest):
-    cores = 2
     storage = None
 
     def start_programs(self, text="0", flags=0, **options):
@@ -199,6 +198,9 @@ class AsOnADisk(VolumeTest):
             for program in writer, local:
                 run(program, "os.pwrite(file, b'0', 0)")
             run(reader, "open_at('cards')")
+
+    def test_copy_file_range_at_a_stale_end_gives_nothing_or_the_right_bytes(self):  # bug 671
+        self.assertIn(self.read_at_the_last_known_end(CACHED_READS[2]), (b"", b"4111"))
 
     def test_for_the_size_an_fstat_is_as_good(self):  # bug 671
         self.assertEqual(self.read_at_the_last_known_end("os.fstat(file) and copied()"), b"4111")

@@ -1,6 +1,7 @@
 import argparse
 import os
 import random
+import re
 import sys
 
 SYSTEM_TESTS = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
@@ -56,6 +57,9 @@ def run_in_real_time(tally, jobs):
 
 def main(options):
     sys.stdout.reconfigure(line_buffering=True)
+    # These would change what a test checks, and its pass would be kept all the same.
+    for name in [name for name in os.environ if re.fullmatch(r"GTEST_.*|RC_PARAMS|[ALT]SAN_OPTIONS", name)]:
+        del os.environ[name]
     os.environ["UBSAN_OPTIONS"] = "print_stacktrace=1"
     if options.search:
         os.environ["ABREAST_SEED"] = str(random.getrandbits(48))
