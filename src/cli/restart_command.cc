@@ -139,6 +139,11 @@ void restart(const Target& target, const Options& options) {
                config.service.name,
                options.choices.drops_store ? "" : " and what it has put in systemd's store",
                options.choices.drops_store ? "all its" : "its other");
+    if (!options.choices.drops_store) {
+      fmt::print(stderr,
+                 "If it has not been deployed or restarted since Abreast 0.2.0 or earlier ran it, "
+                 "it loses systemd's store too.\n");
+    }
     demand_service_name(config);
   }
   is_stored ? restart_from_disk(config, options) : restart_from_memory(config, options);

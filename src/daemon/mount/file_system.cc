@@ -280,8 +280,8 @@ void refuse_for_old_runtime(Request request) {
   if (!std::exchange(state.has_logged_old_runtime, true)) {
     spdlog::warn(
         "In {}, an asynchronous write at a file's end was refused with EOPNOTSUPP, since the "
-        "runtime "
-        "of 0.1.0 could let it overwrite another machine's. Run `abreast deploy`, or use O_APPEND.",
+        "runtime of an earlier release could let it overwrite another machine's. Run `abreast "
+        "deploy`, or use O_APPEND.",
         state.path.string());
   }
   fuse_reply_err(request, EOPNOTSUPP);
