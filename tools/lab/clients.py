@@ -102,8 +102,9 @@ class Client:
                 raise LabError(f"{self.name} exited with {status}: {self._lines[-5:]}")
             self.result = json.loads(text)
             self.result["ok"] &= status == 0
-            if limit_ms := self._options.get("max_stall_ms"):
-                stall_ms = self.result["longest_stall_ms"]
+            # A client that stops at a wrong answer reports only that.
+            limit_ms, stall_ms = self._options.get("max_stall_ms"), self.result.get("longest_stall_ms")
+            if limit_ms and stall_ms is not None:
                 margins.note(self._lab.layout.folder, f"the longest stall of {self.name}, in ms", stall_ms, limit_ms)
         return self.result
 
