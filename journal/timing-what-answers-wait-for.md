@@ -35,6 +35,15 @@ So a stage is charged only with the time by which it outlasts those before it.
 
 At the main load's full size, [the total's median](where-the-main-loads-time-goes.md#each-stage-beside-its-limit) was within 0.01 ms of the clients' without storage, and 2 to 11% under it with storage, in calm runs. The senders' own queue is not timed.
 
+## What it costs
+
+Nothing that three runs can show. These are `./run bench main --mode solo --seconds 10`, in turn, on 32 calm cores. `solo` has the shortest waits, so a cost would show most there.
+
+| | p50, ms | p99, ms | the loop is busy for |
+|---|---|---|---|
+| before, `b6c6d870` | 0.042, 0.045, 0.042 | 0.162, 0.155, 0.150 | 50, 53 and 49% |
+| after, `11bd0ecc` | 0.046, 0.045, 0.041 | 0.170, 0.158, 0.138 | 52, 52 and 50% |
+
 ## Left out
 
 With the input log, the backup doesn't say how far its own log is synced, so `disks` has only the primary's. `Saved` needs one more field for that, and so the link a new version.

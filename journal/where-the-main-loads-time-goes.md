@@ -98,8 +98,41 @@ For each second, the trace gives what overlapped its longest wait.
 | the first second | 27 to 68 | It always began 8 to 23 ms after the first request, but once 89. The backup's loop spent 4 to 17 ms on the image thread's news in most runs, which it otherwise does in under 1. In all but one, the senders were in long calls for 14 to 76 ms in all, and waited up to 27 for cores. |
 | `solo`'s first second | 7 to 13 | Senders that had slept waited 1 to 7 ms for a core, and the generator itself was 2 to 3 late. Once the guest's first batches took 8. |
 
+## The tail that is left without the search
+
+The search hides all else, so these traced runs of 20 s skipped it. **That is unsafe, and only for measuring.** Every answer was right, and no connection was reset.
+
+| | p50 | p99 | p99.9 | the first second's longest | a later second's longest: median | worst | stolen, s |
+|---|---|---|---|---|---|---|---|
+| default, plain disk | 1.95, 1.93, 2.03 | 4.7, 4.5, 14 | 8.7, 8.9, 70 | 31, 41, 34 | 7.4, 7.4, 9.9 | 15, 18, 84 | 0.1, 0.1, 0.1 |
+| without storage | 0.10, 0.12, 0.11 | 0.37, 0.40, 0.37 | 2.6, 1.3, 1.3 | 45, 17, 13 | **5.07, 5.08, 5.06** | 11, 6.0, 5.8 | 0.1, 0.1, 0.0 |
+| the same, with `checkpoint.spacing_ms = 1` | 46, 1.1, 0.16 | 5201, 72, 0.68 | 6073, 98, 1.6 | 7942, 31, 22 | 203, 30, **2.6** | 8212, 210, 5.6 | **110**, **63**, 0.2 |
+
+The first run of the last row failed the benchmark's limit of 2 s for a stall. Only its third was calm, so that row is one run's evidence.
+
+**Each later second's 5 ms is `checkpoint.spacing_ms`.** The figure hardly varies, and all steps together overlap only about 1 ms of it: nothing is running. With 60 miscompares a second, one of them comes just after a checkpoint, and waits out the spacing.
+With a spacing of 1 ms it fell to 2.6.
+
+**The first second's wait has two parts.**
+
+1. *The first install after 40,000 connections have opened.* In most runs without storage the backup's loop stood in its step that reads the link for 5 to 30 ms, with the twin parked. Often the primary's spent 3 to 8 on its guest's records in the same wait.
+   With storage the backup's stall is in its step for the image's news. Both of those steps install a checkpoint. The comparator's commit, the release, the kept output and the guest's input each took under 1 ms of it.
+   What is left is the table of offsets. `Rewriter::take_changes` and `Installer::install` go through every connection that has changed since the last install, on the main loops, and opening a connection forces no install.
+   That last step is from reading the code: I did not time those two by themselves.
+2. *A burst of pages, and threads that wake for it.* The primary's image thread went through 2,000 to 8,000 pages during that wait, where a usual round has 66. Helpers and senders that had slept then waited 3 to 20 ms for cores.
+
+**With storage, cuts then come each millisecond** (`kSaveSpacing`), 880 a second, and the guest is parked for 21%. A pause is 0.23 ms, of which 0.15 is comparing 185 pages. Those are mostly pages that stay open: as many as in a cycle five times as long.
+From a cut to its confirmation is 0.6, and a sync is 0.28. The third run's tail was the host's disk again: both syncs took 57 ms.
+
+### Wrong guesses
+
+- **That the first second is slow because memory is cold.** A second load in the same lab, with new connections, was no better: 38, 38 and 32 ms after the first loads' 23, 16 and 18. Its first install has the old connections' ends as well.
+- **That woken senders land on the spinning loop that wakes them.** Next to none did, and at most 1% landed on another sender's core. I did not find whose core they wait for. Without the search they waited for 4 to 9% of the time, and no longer 30.
+
 ## What to do first
 
-1. Take the search out of the pause. It is the cycle, the twin's stalls, and all of the p99 without storage.
-2. Keep woken threads off busy cores. That is about 1 ms of each answer with storage, which is all that the target allows.
-3. Only then will the disk show.
+1. Take the search out of the pause. By itself that takes the default from 8 / 19 to about 2 / 4.6, and the p99 without storage from 4.4 to 0.4.
+2. Let cuts follow the syncs, with no tick, and leave fewer pages open. The tick is then most of the median.
+3. Take the table of offsets out of the install, or send it as connections open.
+4. Let a lone miscompare have its checkpoint without the spacing.
+5. Keep woken threads off busy cores.
