@@ -111,3 +111,10 @@ Most other tests with a load stall for about 1,030 ms, which is one lost SYN. So
 
 Those 248 passed once each, two at a time on each pair of cores, and none used half of any limit.
 Tests of threads, of several cores, of Go, of memory and of large files keep their cores, even without a load. No fault, load or limit has changed.
+
+## The first whole run
+
+At `5f3340d`, from a fresh clone on 32 calm cores, it took **30 minutes, and so misses the aim of 22.** The build and the computing part took 6.7, of which `sim_seeds`, on its one thread, took 5.8. Its verdict was not in the cache.
+The 1,047 tests in real time took 23.4. The first nine minutes of those finished only about 120 tests, the widest, and two samples showed two thirds of the processor idle. Just before, `--compute` with mostly cold caches had taken 19 minutes beside other work.
+
+1,401 checks passed, and one failed: recording a margin raised an error for a client that had stopped at a wrong answer, as that test demands. That is fixed. The next steps are to shard `sim_seeds`, and to stop the heavy writers from having the whole machine.
