@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from bench import bulk, deploys, faults, fleet, handshakes, network, servers, spares, stages, storage, surges, volumes, vrrp
+from bench import bulk, deploys, faults, fleet, handshakes, network, servers, spares, stages, storage, trace, surges, volumes, vrrp
 from bench.scenarios import agreement, costs, overload, rising_load, rising_size, steady, storm
 from bench.scenarios import false_alarms, racing, rising_churn, rising_cores, what_is_told
 from lab import java, memcached
@@ -60,6 +60,7 @@ class Benchmark:
 BENCHMARKS = {
     "main": Benchmark("40,000 connections, 60,000 requests/s, 4 GiB, 0.1% truly different"),
     "stages": Benchmark("the same, with what answers waited for and what each thread did", stages.where_time_goes),
+    "trace": Benchmark("throwaway", trace.traced),
     "uniform": Benchmark("every card as busy as any other", load={"card_skew": 0}),
     "identical": Benchmark(
         "no real differences, in 10 million responses", agreement, load=AGREEING, seconds=168

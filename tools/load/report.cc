@@ -1,5 +1,6 @@
 #include "load/report.h"
 
+#include "base/span.h"
 #include <fmt/format.h>
 
 #include <fstream>
@@ -64,6 +65,12 @@ void Report::time(const Exchange& exchange) {
       exchange.phase == Phase::kClosing)
     return;
   from_first_.add(wait);
+  static std::map<int64_t, Duration> worst;
+  const int64_t second = (exchange.intended - load_from_) / 1s;
+  if (wait > worst[second]) {
+    worst[second] = wait;
+    trace::note("client", exchange.intended, exchange.answered, second, (exchange.sent - exchange.intended) / 1us);
+  }
   if (options_.each_second) open_seconds_[(exchange.intended - load_from_) / 1s].add(wait);
   if (exchange.phase == Phase::kWarmUp) return;
   latencies_.add(wait);

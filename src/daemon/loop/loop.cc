@@ -1,5 +1,6 @@
 #include "daemon/loop/loop.h"
 
+#include "base/span.h"
 #include <spdlog/spdlog.h>
 
 #include "base/poll.h"
@@ -65,30 +66,42 @@ void Loop::run() {
   Time spin_until{};
   for (Time next{};;) {
     const bool has_more = link.has_more() || environment_.seat_lines().has_more();
-    look(Clock::now() < spin_until || has_more ? Time{} : next);
+    static trace::Laps lap;
+    lap("L:end");
+    const bool spins = Clock::now() < spin_until || has_more;
+    look(spins ? Time{} : next);
+    lap(spins ? "L:poll" : "L:asleep");
     Time now = Clock::now();
     hold_ups.look(now, next);
     node_.set_time(now, work.in_last_round(now));
 
     // In this order, no ack tells of a joiner's install without its guest's verdict on the files.
     bool traffic = read_guest(now);
+    lap("L:guest");
     if (link.deliver_messages(Channel::kControl, ready(kControl), node_))
       link.mounts().note_partner_heard(now);
     traffic |= link.deliver_messages(Channel::kStream, ready(kStream), node_);
     environment_.deliver_seat_messages(ready(kSeats), node_);
+    lap("L:link-in");
     read_mailboxes();
+    lap("L:mail");
     if (stop.received()) node_.leave();
     if (now >= memory_look_at_) look_at_memory(now);
     if (leaving_ || node_.may_end() || environment_.stop_watch().must_end(now)) return;
+    lap("L:memory");
     traffic |= intake_.read(now);
+    lap("L:intake");
     traffic |= link.mounts().read(ready(kMounts), now,
                                   [&](const auto& packet) { node_.on_mount_packet(packet); });
     next = std::min(node_.advance(), environment_.stop_watch().advance(now));
     next = std::min(next, environment_.restart_watch().advance(now));
     note_turn(now);
+    lap("L:advance");
 
     environment_.port().flush();
+    lap("L:port");
     link.flush(node_);
+    lap("L:link-out");
     next = std::min(next, environment_.flush_seat_messages(now));
     link.mounts().flush(node_.record(), now);
     if (capture_) capture_->flush_if_due(now);

@@ -1,5 +1,6 @@
 #include "io/dirty/tracked_image.h"
 
+#include "base/span.h"
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/uio.h>
@@ -331,7 +332,10 @@ void TrackedImage::take_all(PageList& pages) {
   if (logs_.empty()) {
     scan(pages);
   } else {
-    const std::vector<PageList> unprotected = stray_search_.find_unprotected(protections_);
+    const std::vector<PageList> unprotected = [&] {
+      trace::Span span{"search"};
+      return stray_search_.find_unprotected(protections_);
+    }();
     for (size_t core = 0; core < logs_.size(); ++core)
       logs_[core].take_all(unprotected[core], pages);
   }
@@ -345,6 +349,7 @@ void TrackedImage::take_some(PageList& pages) {
   if (is_frozen_) return;
   lines_taken_.clear();
   take_thawed(pages);
+  trace::Span span{"take-some", 150us};
   if (!protections_.empty()) scrubber_.advance();  // or else each cut compares everything
   take_holes(pages);
   for (WriteLog& log : logs_) log.take_protected(pages);
@@ -386,6 +391,7 @@ uint64_t TrackedImage::batched_protects() const {
 void TrackedImage::protect_in_batch() { std::ranges::for_each(logs_, &WriteLog::protect_in_batch); }
 
 void TrackedImage::expect_cut() {
+  trace::Span span{"expect-cut", 150us};
   std::ranges::for_each(logs_, &WriteLog::expect_cut);
   // Cuts may follow each other so closely that take_some() is never called.
   if (is_frozen_ || !follows_writes() || Clock::now() < learnt_at_ + kLongestWithoutUpkeep) return;

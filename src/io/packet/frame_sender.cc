@@ -1,5 +1,6 @@
 #include "io/packet/frame_sender.h"
 
+#include "base/span.h"
 #include <linux/if_ether.h>
 #include <poll.h>
 #include <pthread.h>
@@ -128,6 +129,7 @@ bool FrameSender::send_batch(bool may_wait) {
       counters_.fenced += count - done;
       break;
     }
+    trace::Span span{"send", 300us};
     int sent = sendmmsg(socket_.get(), &batch_[done], count - done, 0);
     if (sent > 0) {
       counters_.sent += sent;

@@ -1,5 +1,6 @@
 #include "protocol/checkpoint/image_endpoint.h"
 
+#include "base/span.h"
 #include <algorithm>
 
 #include "base/error.h"
@@ -62,6 +63,7 @@ std::optional<ImageEndpoint::Message> ImageEndpoint::receive() {
 
 ImageEndpoint::Wait ImageEndpoint::step_sink(Time now, Wait wait) {
   if (sink_ == nullptr) return wait;
+  trace::Span span{"journal-step", 150us};
   const bool held = sink_->holds_shadow();
   wait.until = std::min(wait.until, sink_->step(now));
   return held && !sink_->holds_shadow() ? kNoWait : wait;

@@ -1,5 +1,6 @@
 #include "protocol/checkpoint/image_receiver.h"
 
+#include "base/span.h"
 #include "base/check.h"
 #include "base/error.h"
 
@@ -91,12 +92,14 @@ Time ImageReceiver::review_due() const {
 }
 
 void ImageReceiver::review_some() {
+  trace::Span span{"review-some", 150us};
   tracker_.take_some(pages_);
   rhythm_.took(pages_.size());
   restorer_.review({pages_, tracker_.lines_taken()});
 }
 
 void ImageReceiver::review_all() {
+  trace::Span span{"review"};
   tracker_.take_all(pages_);
   tracker_.protect_in_batch();  // the guest is parked, and has nothing better to do
   rhythm_.took(pages_.size());
@@ -105,6 +108,7 @@ void ImageReceiver::review_all() {
 }
 
 void ImageReceiver::finish_install() {
+  trace::Span span{"install"};
   ABREAST_CHECK(guest_ == Guest::kParkedAndReviewed && page_messages_owed_ == 0);
   install_changes();
   tracker_.take_missed(pages_);
@@ -288,6 +292,7 @@ void ImageReceiver::take_version(Bytes version) {
 bool ImageReceiver::finish_delta() {
   std::optional<std::vector<Bytes>> parts = link_.receive_parts();
   if (!parts) return false;
+  trace::Span span{"apply", 1ns};
   parts->push_back(unfinished_.body);
   log_.advance();
   require_of_peer(restorer_.apply(*parts));

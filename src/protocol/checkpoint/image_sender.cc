@@ -1,5 +1,6 @@
 #include "protocol/checkpoint/image_sender.h"
 
+#include "base/span.h"
 #include <algorithm>
 
 #include "base/check.h"
@@ -483,8 +484,16 @@ void ImageSender::send_all_changes() {
 }
 
 void ImageSender::capture_pages() {
-  send_all_changes();
-  if (sink_ != nullptr) sink_->commit();
+  {
+    trace::Span span{"capture"};
+    const uint64_t before = effort_.pages;
+    send_all_changes();
+    span.value = effort_.pages - before;
+  }
+  if (sink_ != nullptr) {
+    trace::Span span{"journal"};
+    sink_->commit();
+  }
   if (!proves_) return end_capture();
   pass_ = {pages_in(tracker_.existing())};
   state_ = State::kProving;
@@ -572,6 +581,7 @@ size_t ImageSender::compress_from_bytes() const {
 void ImageSender::send_from_round(size_t most_pages) {
   const Writes part = round_.take_part(most_pages);
   effort_.pages += part.pages.size();
+  trace::Span span{state_ == State::kCapturing ? "compare" : "round", 1ns, uint32_t(part.pages.size())};
   send_changes(part);
 }
 

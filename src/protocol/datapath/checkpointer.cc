@@ -1,5 +1,6 @@
 #include "protocol/datapath/checkpointer.h"
 
+#include "base/span.h"
 #include "base/check.h"
 #include "protocol/flow/tuning.h"
 
@@ -95,12 +96,15 @@ Time Checkpointer::earliest_start() const {
 void Checkpointer::cut(const wire::Batch& batch, bool last) {
   ABREAST_CHECK(step_ == Step::kReady && !capturing_);
   step_ = Step::kParking;
+  const bool for_disks = for_disks_ && resumed_at_ != Time{};
   cut_ = {batch.number, batch.stamp_ns, last};
   cut_.may_stay_aside =
       (for_disks_ || requested_ || !needed_) && !overwrites_ && !last && last_cut_ > 0;
   cut_.is_out_of_step = std::exchange(is_out_of_step_, false);
   requested_ = overwrites_ = for_disks_ = false;
   cut_at_ = clocks_.now;
+  trace::note("prepare", began_at_, cut_at_);
+  if (for_disks) trace::note("rest", resumed_at_, began_at_);
   cut_awake_ = clocks_.awake;
   if (!holding_since_) holding_since_ = clocks_.awake;
   ++last_cut_;
@@ -135,6 +139,7 @@ std::optional<Cut> Checkpointer::capture(const std::function<void()>& before) {
   if (step_ != Step::kParking || guest_.consumed() != cut_.batch) return std::nullopt;
   step_ = Step::kIdle;
   capturing_ = true;
+  trace::note("cut-to-park", cut_at_, clocks_.now);
   // The backup isn't charged for the time that our own guest took to get here.
   const Duration way = clocks_.awake - cut_awake_;
   if (unconfirmed_.empty()) holding_since_ = holding_since_.value_or(cut_awake_) + way;
@@ -160,6 +165,7 @@ std::optional<uint64_t> Checkpointer::on_confirm(uint64_t checkpoint) {
   last_confirmed_ = checkpoint;
   batcher_.backup_restored(confirmed.batch);
   ++counts_.committed;
+  trace::note("cut-to-confirm", confirmed.cut_at, clocks_.now);
   counts_.waited.add(clocks_.now - confirmed.cut_at);
   counts_.forced += confirmed.is_forced ? 1 : 0;
   confirmed_at_ = clocks_.now;

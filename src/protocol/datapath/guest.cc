@@ -1,8 +1,11 @@
 #include "protocol/datapath/guest.h"
 
+#include "base/span.h"
 #include "base/check.h"
 
 namespace abreast::replica {
+
+static Time since, parked_at;
 
 Guest::Guest(GuestPort& port, Platform& platform, const Secret& secret, size_t max_connections)
     : port_(port),
@@ -51,7 +54,7 @@ bool Guest::may_write(Bytes batch) const {
 void Guest::write_parsed(const wire::BatchReader& reader) {
   const wire::Batch& header = reader.header();
   asked_.clear();
-  ++batches_ahead_;
+  if (batches_ahead_++ == 0) since = Clock::now();
   port_.write_to_guest({reader.record()});
   for (auto& [in, packet] : parsed_) {
     wire::Sequence ack;
@@ -101,6 +104,7 @@ Guest::Event Guest::on_record(Bytes record) {
       draws_ = reader.rest();
       if (draws_.size() > wire::kMaxDraws * sizeof(uint64_t)) return Broken{};
       --batches_ahead_;
+      if (const Time now = Clock::now(), was = std::exchange(since, now); now - was > 150us) trace::note("guest", was, now);
       consumed_ = consumed->batch;
       next_timer_ns_ = consumed->next_timer_ns;
       return *consumed;
@@ -109,6 +113,8 @@ Guest::Event Guest::on_record(Bytes record) {
       if (!must_park()) return Broken{};
       cuts_.pop_front();
       parked_ = true;
+      parked_at = Clock::now();
+      trace::note("to-park", since, parked_at);
       return wire::Parked{};
     default:
       return Broken{};
@@ -118,6 +124,8 @@ Guest::Event Guest::on_record(Bytes record) {
 void Guest::resume() {
   ABREAST_CHECK(parked_);
   parked_ = at_cut_ = false;
+  since = Clock::now();
+  trace::note("parked", parked_at, since);
   port_.resume_guest();
   pump();
 }

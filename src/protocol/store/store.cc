@@ -1,5 +1,6 @@
 #include "protocol/store/store.h"
 
+#include "base/span.h"
 #include <openssl/crypto.h>
 
 #include <algorithm>
@@ -154,11 +155,13 @@ Time Store::step(Time now) {
         check_segments_at_ = now + kCheckSegmentsEvery;
         writer_->check_segments();
       }
+      trace::Span span{"sync", {}, uint32_t(writer_->unsynced_bytes() >> 10)};
       sync();
       return now;
     }
     std::optional<Job> job = take_job();
     if (!job) return retry_at_;
+    trace::Span span{"seal-write", 20us, uint32_t(job->entries.size() >> 10)};
     run(*job);
   } catch (const Error& error) {
     fail(error, now);
