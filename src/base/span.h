@@ -3,6 +3,8 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -54,6 +56,18 @@ struct Span {
   uint32_t value = 0;
   int64_t cpu = least == 0us ? cpu_us() : 0;
   Time began = Clock::now();
+};
+
+// Its value is the thread's page faults.
+struct Faults {
+  static long count() {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_minflt;
+  }
+  ~Faults() { span.value = count() - before; }
+  Span span;
+  long before = count();
 };
 
 struct Laps {

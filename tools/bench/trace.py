@@ -68,7 +68,7 @@ def traced(run):
     words = []
     for name, each in sorted(by_name.items()):
         times = [one[0] for one in each]
-        if sum(times) / seconds >= 8 and "asleep" not in name:
+        if sum(times) / seconds >= (0.5 if "woke" in name else 25) and "asleep" not in name:
             word = f"{name}={len(each) / seconds:.0f}x{share(times, 0.5):.2f}/{share(times, 0.99):.1f}/{sum(times) / seconds / 10:.0f}%"
             word += f"v{value}" if (value := share([one[1] for one in each], 0.5)) else ""
             word += f"c{100 * cpu / sum(times):.0f}" if (cpu := sum(one[2] for one in each)) and name[2:] in ("search", "sync") else ""
@@ -86,12 +86,21 @@ def traced(run):
     def show(overlap, most, times=1):
         return " ".join(f"{name}={ms / times:.1f}" for name, ms in overlap.most_common(most))
 
+    def totals(second):
+        began, ended, _ = worst[second]
+        found = collections.defaultdict(lambda: [0, 0, 0])
+        for name, first, last, value, cpu in spans:
+            if last > began and first < ended and (name[2:] in ("send", "round") or ".F:" in name):
+                found[name] = [a + b for a, b in zip(found[name], ((last - first) / 1e6, cpu / 1e3, value))]
+        return " ".join(f"{name}={ms:.1f}c{cpu:.1f}v{value}" for name, (ms, cpu, value) in found.items() if ms > 0.8)
+
+    lines.append(f"FIRST-COUNTS {totals(0)}")
     wait, overlap = during(0)
-    lines.append(f"FIRST {wait:.1f}@{(worst[0][0] - load_from(run)) / 1e6:.0f}: {show(overlap, 14)}")
+    lines.append(f"FIRST {wait:.1f}@{(worst[0][0] - load_from(run)) / 1e6:.0f}: {show(overlap, 11)}")
     later = sorted((during(second) for second in worst if second > 0), key=lambda each: each[0])
     usual = later[: len(later) * 9 // 10]
-    lines.append(f"LATER {statistics.mean(each[0] for each in usual):.1f}: {show(sum((each[1] for each in usual), collections.Counter()), 14, len(usual))}")
-    lines.append(f"WORST {later[-1][0]:.1f}: {show(later[-1][1], 9)}")
+    lines.append(f"LATER {statistics.mean(each[0] for each in usual):.1f}: {show(sum((each[1] for each in usual), collections.Counter()), 11, len(usual))}")
+    lines.append(f"WORST {later[-1][0]:.1f}: {show(later[-1][1], 7)}")
     run.details += ["T " + line for line in lines]
     return {}
 

@@ -333,6 +333,8 @@ void TrackedImage::take_all(PageList& pages) {
     scan(pages);
   } else {
     const std::vector<PageList> unprotected = [&] {
+      static const bool skips = getenv("ABREAST_NO_SEARCH") != nullptr;  // unsafe
+      if (skips) return std::vector<PageList>(logs_.size());
       trace::Span span{"search"};
       return stray_search_.find_unprotected(protections_);
     }();

@@ -71,6 +71,8 @@ void FrameSender::flush() {
   if (!thread_.joinable()) {
     while (send_batch(/*may_wait=*/false)) continue;
   } else if (asleep_.load() && asleep_.exchange(false)) {
+    wakers_core_ = sched_getcpu();
+    rung_at_ = Clock::now();
     doorbell_.ring();
   }
 }
@@ -103,7 +105,13 @@ void FrameSender::sleep() {
   asleep_ = true;
   if (reader_.empty() && !stopping_) {
     pollfd bell{.fd = doorbell_.fd(), .events = POLLIN};
+    static std::array<std::atomic<int>, 1024> awake_on;
+    static thread_local int core = -1;
+    if (core >= 0) --awake_on[core];
     poll(&bell, 1, -1);
+    core = sched_getcpu();
+    const bool shares = awake_on[core]++ > 0;
+    trace::note(core == wakers_core_ ? "woke-on-loop" : shares ? "woke-on-sender" : "woke-apart", rung_at_, Clock::now());
     doorbell_.clear();
   }
   asleep_ = false;
@@ -129,7 +137,7 @@ bool FrameSender::send_batch(bool may_wait) {
       counters_.fenced += count - done;
       break;
     }
-    trace::Span span{"send", 300us};
+    trace::Span span{"send", 300us, uint32_t(count - done)};
     int sent = sendmmsg(socket_.get(), &batch_[done], count - done, 0);
     if (sent > 0) {
       counters_.sent += sent;

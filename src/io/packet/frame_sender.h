@@ -48,6 +48,8 @@ class FrameSender {
   const Counters& counters() const { return counters_; }
 
  private:
+  std::atomic<int> wakers_core_;
+  std::atomic<Time> rung_at_;
   // Small, because the fence is looked at only between batches.
   static constexpr size_t kBatchFrames = 16;
 

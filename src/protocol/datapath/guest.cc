@@ -127,6 +127,7 @@ void Guest::resume() {
   since = Clock::now();
   trace::note("parked", parked_at, since);
   port_.resume_guest();
+  trace::Faults span{{"F:pump"}};
   pump();
 }
 

@@ -1,5 +1,6 @@
 #include "protocol/roles/backup.h"
 
+#include "base/span.h"
 #include <fmt/core.h>
 
 #include "protocol/flow/tuning.h"
@@ -387,7 +388,10 @@ bool Backup::forgo_checkpoints() {
 void Backup::start_from(uint64_t batch) {
   seal_log();
   input_log_.on_twin_overwritten();
-  releaser_.commit(batch);
+  {
+    trace::Faults span{{"F:commit"}};
+    releaser_.commit(batch);
+  }
   if (input_log_.is_on()) keep_disk();  // before what the twins never agreed on is released
   go_on_comparing();
   if (consumed_.batch != batch) consumed_ = {.batch = batch, .next_timer_ns = INT64_MAX};
@@ -397,7 +401,11 @@ void Backup::start_from(uint64_t batch) {
 
 void Backup::go_on_comparing() {
   // Together with what follows the cut, the rest would have to wait for the next checkpoint.
-  if (clearance_) release_output();
+  if (clearance_) {
+    trace::Faults span{{"F:release"}};
+    release_output();
+  }
+  trace::Faults span{{"F:compare-kept"}};
   releaser_.compare_kept();
 }
 
