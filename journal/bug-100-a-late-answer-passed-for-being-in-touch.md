@@ -10,4 +10,4 @@ Found by: the simulator, at a fresh seed.
 
 **Cost.** With an etcd that takes over a second to answer, the pair no longer counts as protected.
 
-**Test.** `LateAnswerDoesNotShowThatItIsStillInTouch` in [arbiter_session_test.cc](../src/protocol/membership/arbiter_session_test.cc).
+**Test.** `LateAnswerDoesNotShowThatItIsStillInTouch` in [arbiter_session_test.cc](../src/protocol/seats/arbiter_session_test.cc).

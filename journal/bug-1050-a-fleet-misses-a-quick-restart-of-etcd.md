@@ -13,7 +13,7 @@ Found by: `test_random_faults_in_a_fleet`, whose schedule drew the two faults in
 | Write more often | It only narrows the window, at eight times the writes. Not built. |
 | **Ping the members, and say what is true** | Chosen. The rule of bug 83 is unchanged. |
 
-**Fix.** [`MemberWatch`](../src/protocol/membership/member_watch.h) asks each member for `/version` twice a second, which takes no login, disk or leader. Once most have failed, the pair is not `protected`. When they are back the replica writes at once, which shows the new term and brings the inspections forward. It is `protected` again when those are done and the partner has spoken since.
+**Fix.** `MemberWatch` asks each member for `/version` twice a second, which takes no login, disk or leader. Once most have failed, the pair is not `protected`. When they are back the replica writes at once, which shows the new term and brings the inspections forward. It is `protected` again when those are done and the partner has spoken since.
 A member whose ping has never worked doesn't count, since a proxy need not have passed that path on.
 
 An inspection is also sent again now if its kept-alive connection was dead, as each is after a silent restart. By reading, that failure had put the next try off for a second, or had let a member pass for one that hides its `/metrics`.

@@ -16,4 +16,4 @@ Two of its own gaps were closed with that. A write to a split-off arbiter made i
 
 **Cost.** A takeover for which most members of etcd were away for 1 to 1.5 s can take a second longer, as it did already after a longer absence.
 
-**Tests.** `BackupThatKeptTryingWhileTheArbiterWasRestoredWaitsForItsPrimarysNotice` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc); three in [arbiter_session_test.cc](../src/protocol/membership/arbiter_session_test.cc); `sim_catches_notices_not_awaited`.
+**Tests.** `BackupThatKeptTryingWhileTheArbiterWasRestoredWaitsForItsPrimarysNotice` in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc); three in [arbiter_session_test.cc](../src/protocol/seats/arbiter_session_test.cc); `sim_catches_notices_not_awaited`.

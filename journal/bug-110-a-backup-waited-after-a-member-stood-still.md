@@ -6,7 +6,7 @@ Found by: a tester of this round.
 
 **Cause.** After 1.5 s without most members, any of them might have lost its disk, so a bare majority was not believed.
 
-**Fix.** A member loses its disk only by way of a restart. Every 10 s a replica, unless it serves alone, reads from each member's `/metrics` when its process began. After a gap a bare majority is enough, if each of it is still the process that it was before: see [`MemberLives`](../src/protocol/membership/member_lives.h).
+**Fix.** A member loses its disk only by way of a restart. Every 10 s a replica, unless it serves alone, reads from each member's `/metrics` when its process began. After a gap a bare majority is enough, if each of it is still the process that it was before: see `MemberLives`.
 
 That had been rejected, since a virtual machine that is reverted with its memory forgets without a restart. But it also takes back its count of the requests for `/metrics`, so a count that falls is taken for a restart. So is a silence of a minute, in which an old count could catch up.
 What remains is a member that is reverted, with its memory, to a snapshot of the last seconds before the gap (or of the last minutes, if others ask it often meanwhile). It then says all that a member says which stood still, so this is [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md).

@@ -17,4 +17,4 @@ My first guess was the test's relay, which would delay an answer twice if it cam
 | before | 12 | 4, of 2,047 to 2,064 ms | 759 to 1,339 |
 | after | 24 | none: the longest was 1,703 ms | 732 to 1,005 |
 
-**Test.** `SwapWhoseAnswerIsOvertakenByItsRepeatsStillVouches` in [arbiter_session_test.cc](../src/protocol/membership/arbiter_session_test.cc) forces the order. The system test is unchanged. The simulator's check of leases (P5) judges the new way to one, and no check there times it.
+**Test.** `SwapWhoseAnswerIsOvertakenByItsRepeatsStillVouches` in [arbiter_session_test.cc](../src/protocol/seats/arbiter_session_test.cc) forces the order. The system test is unchanged. The simulator's check of leases (P5) judges the new way to one, and no check there times it.

@@ -14,7 +14,7 @@ Found by: an independent check of the promises.
 | Save the disk to an archive, and restore that | It works, but resets every connection, and the operator must know which disk is the latest. |
 | **The command writes back the latest record that any machine has kept** | Chosen. The usual recovery then picks the latest disk, so the command works on any machine, and the protocol has no new step. |
 
-**Fix.** [`RecordFromDisks`](../src/protocol/membership/record_from_disks.h) takes the words of all machines that answer. Only a machine that a record names can write the next. So if each of those has kept the latest record, there was no later one.
+**Fix.** `RecordFromDisks` takes the words of all machines that answer. Only a machine that a record names can write the next. So if each of those has kept the latest record, there was no later one.
 An earlier record proves nothing, although it may only mean that the power failed during a swap: a machine whose disk was wiped also has that, once it has read etcd.
 
 Without that proof the command refuses, and `--revive` lists the disks of the machines that answer. The latest of those then serves with fresh entropy, and resets its connections.
@@ -24,4 +24,4 @@ It does so whenever its checkpoint is from before the revival, so a second power
 That disk then has a later checkpoint than any that is listed. Each machine now tells its checkpoint, and the command refuses for such a one. To sync the record before acting on a swap would not have done: a disk is struck because it can't sync. What is left needs that further machine to be silent too, and unnamed by the record before.
 All of their disks put back to copies of one moment pass too, as in [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md).
 
-**Tests.** [test_disks_without_record.py](../tests/system/test_disks_without_record.py) and [record_from_disks_test.cc](../src/protocol/membership/record_from_disks_test.cc). The simulator's operator doesn't use this command yet.
+**Tests.** [test_disks_without_record.py](../tests/system/test_disks_without_record.py) and record_from_disks_test.cc. The simulator's operator doesn't use this command yet.

@@ -6,7 +6,7 @@ Found by: outside testing.
 
 **Cause.** Raft assumes that members keep their disks, and a replica believed whatever a majority said. It also adopted any record that was not plainly older than its own.
 
-**Fix.** [`Canvass`](../src/protocol/membership/canvass.h). A replica that has been out of touch asks the machines that it knows, and reads each member's own copy, and writes nothing meanwhile. Any later record stops it.
+**Fix.** `Canvass`. A replica that has been out of touch asks the machines that it knows, and reads each member's own copy, and writes nothing meanwhile. Any later record stops it.
 If its partner is silent, it needs one member more than a majority: two of those were then in any majority that took a later record, and one may have forgotten.
 
 And `ArbiterSession::can_follow`: a replica gives up its state only for a record that could have come from its own. For any other it falls silent, keeps the state, and says so.

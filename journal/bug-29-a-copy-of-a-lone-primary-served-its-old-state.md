@@ -9,7 +9,7 @@ Found by: outside testing.
 **Fix.** A lone primary is now the record's only writer, and demands a greatest version too: the last that it saw, and one more for each write since whose outcome is unknown. A copy is refused before it has written, falls silent and keeps its state, and the original notices nothing.
 No replica adopts a record that makes it the primary unless it asked for that.
 
-In a pair both write, so the version can't tell. Each replica there keeps a tally under a key of its own, which the same transaction tests and raises ([`WriteCount`](../src/protocol/membership/write_count.h)). That covers two machines that are reverted together.
+In a pair both write, so the version can't tell. Each replica there keeps a tally under a key of its own, which the same transaction tests and raises (`WriteCount`). That covers two machines that are reverted together.
 
 A copy serves until its first write is refused: within 0.1 s if it is alone, and `arbiter.touch_ms` in a pair. It can't know sooner without asking etcd before every answer.
 

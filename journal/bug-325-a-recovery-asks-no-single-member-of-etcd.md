@@ -8,7 +8,7 @@ Nothing had been released under the forgotten record, so nothing is lost in any 
 **Cause.** A replica that has been out of touch reads each member's own copy of the record, and a recovery doesn't. It asks only the machines.
 By reading: had answers left under the later record, the machine that released them would know of it, and a recovery waits to hear that machine. If its disk had been wiped too, an old state would serve, though the member could have prevented that.
 
-**Fix.** While the service is down, and while it loads, a machine asks each member five times a second ([`MemberPoll`](../src/protocol/membership/member_poll.h)). A later record from any of them keeps its disk from serving.
+**Fix.** While the service is down, and while it loads, a machine asks each member five times a second (`MemberPoll`). A later record from any of them keeps its disk from serving.
 The questions go out beside those to the machines, so a recovery that hears its members takes no longer.
 
 | If too few members answer | |

@@ -10,4 +10,4 @@ Found by: a review of the fix of [bug 624](bug-624-a-takeover-struck-the-only-di
 
 **Cost.** Answers wait until a machine with storage is back. Without a warm spare, an operator must then stop the backup, as the status says.
 
-**Tests.** `ButNotWhenASpareWithoutStorageReplacesTheMachineThatHadIt` in [disk_roll_test.cc](../src/protocol/membership/disk_roll_test.cc), and `test_nor_does_a_spare_without_storage_give_that_disk_up` in [test_power_cuts.py](../tests/system/test_power_cuts.py).
+**Tests.** `ButNotWhenASpareWithoutStorageReplacesTheMachineThatHadIt` in disk_roll_test.cc, and `test_nor_does_a_spare_without_storage_give_that_disk_up` in [test_power_cuts.py](../tests/system/test_power_cuts.py).

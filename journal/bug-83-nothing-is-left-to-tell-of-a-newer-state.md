@@ -63,7 +63,7 @@ The argument needs the runs to be the same in everything. Where they differ a li
 | A version, or the replica's own tally, is lower than it has seen | It notices: [bug 108](bug-108-a-write-was-first-to-reach-a-restored-etcd.md). |
 | `etcdctl snapshot restore` has given the cluster another ID, or kept that and [begun the log again](../src/io/etcd/etcd_log.h) | A replica with a partner gives up its record. The term was tried first, but it is often the same as before. |
 | A machine that it knows has lost its state, but has seen a later record | That machine tells the record, which it [keeps on its disk](../src/daemon/loop/kept_record.h), and the stale replica stays silent. |
-| Such a machine is a fleet's, and has left that service | It answers no questions then. So its agent [posts the kept record as a notice](../src/daemon/loop/fleet_witness.h), at its first write to an etcd that shows an earlier one. A tester showed the need, and that a replica which had been a warm copy kept no record. At first the notice stayed, and kept a pair that had been revived meanwhile from its next takeover. It is now taken back within seconds if the earlier record stays in use, unless that machine dies in just those seconds. A replica that has read it meanwhile, after a gap, stays silent. |
+| Such a machine is a fleet's, and has left that service | It answers no questions then. So its agent posts the kept record as a notice, at its first write to an etcd that shows an earlier one. A tester showed the need, and that a replica which had been a warm copy kept no record. At first the notice stayed, and kept a pair that had been revived meanwhile from its next takeover. It is now taken back within seconds if the earlier record stays in use, unless that machine dies in just those seconds. A replica that has read it meanwhile, after a gap, stays silent. |
 | The newer replica took the address, and the stale one heard the announcement on the clients' network | If that came a second or more into its gap, no lease of its own explains it. With a partner it stays silent. Without one it restores a lost record only by `--revive`. |
 | Two primaries, each with its own etcd, come to hear each other's announcements | Each asks the machines that it knows, and the one that the revival has overtaken falls silent. |
 | The primary that is about to be revived can be asked, though its heartbeats aren't heard | Its testimony says that it has lost its record, and the backup gives up its own. |
@@ -106,7 +106,7 @@ The look at the log that goes unanswered has `NoDecisiveWriteIsConfirmedWhileThe
 | The spare posts the later record as a notice, as a fleet's agent does | Not built. Such a notice must be taken back after a revival, which went wrong once, and it needs the spare to reach the restored etcd. |
 | **The spare posts only its address** | Chosen. A snapshot that can mislead a replica has that replica's last write, and so has every notice from before that. |
 
-After a gap, each recall of the record brings the notices, and [`Canvass`](../src/protocol/membership/canvass.h) asks up to eight spares in the same round. What a spare says is judged like any machine's word.
+After a gap, each recall of the record brings the notices, and `Canvass` asks up to eight spares in the same round. What a spare says is judged like any machine's word.
 A spare posts once for each history, and not while it may know of a later record, since a machine has only one notice. A spare that has gone for good costs what a silent partner does: up to 0.5 s, after a gap.
 The simulator had dropped all notices at a restoration. It now keeps the spares' from before the snapshot, as etcd does, and counts a warm spare as a witness.
 

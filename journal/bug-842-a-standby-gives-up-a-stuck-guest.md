@@ -20,5 +20,5 @@ That run had storage. Without it the state was lost, with 16 of 40 seeds.
 
 **The oracle changed.** It had let any standby discard a guest that had hung. It now demands that the record lists its disk. And it no longer calls such a guest the only state, if that disk is intact, which is all that the first script had shown.
 
-**Tests.** `NorDoesAStandbyGiveUpAStuckGuestThatHasTheLastState` in [scripted_test.cc](../tests/sim/scripted_test.cc), with and without storage, and `sim_catches_stuck_guest_given_up`.
+**Tests.** `NorDoesAStandbyGiveUpAStuckGuestThatHasTheLastState` in [scripted_test.cc](../tests/sim/scripted_test.cc), with and without storage.
 `KeepsAGuestThatHangsSinceThatMayYetHaveTheLastState` and the next in [standby_test.cc](../src/protocol/roles/standby_test.cc). `test_without_storage_it_keeps_even_a_guest_that_is_stuck` in [test_pair_rule.py](../tests/system/test_pair_rule.py).

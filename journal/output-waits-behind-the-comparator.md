@@ -17,7 +17,7 @@ A tag is only a bound. So a backup releases what came before a cut before it com
 ## Which disks
 
 The record lists them, and only the primary changes the list, by swaps of its own. To fold that into the swaps that change the pair would save one round trip to etcd in a failover. But each of those swaps would then need its own proof.
-As it is, [DiskRoll](../src/protocol/membership/disk_roll.h) has one rule: output waits for a disk from before it is listed until after it is struck. A disk of a machine that is gone simply holds everything until it is struck.
+As it is, DiskRoll has one rule: output waits for a disk from before it is listed until after it is struck. A disk of a machine that is gone simply holds everything until it is struck.
 
 - **The last disk is never struck.** To go on in memory would break P7 in silence, and leave nothing to come back from. So answers wait, and the status says why.
 - **Each machine times its own disk,** from when it is given a checkpoint. The primary could time both, but would blame the backup's disk for a slow link.

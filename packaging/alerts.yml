@@ -26,6 +26,29 @@ groups:
           summary: "{{ $labels.machine }} serves {{ $labels.service }} with no backup that could take over."
           runbook: runbook.md#abreastunprotected
 
+      - alert: AbreastSeatAway
+        expr: abreast_other_seats < 2 and on (instance) abreast_role{role="backup"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The keeper or spare of {{ $labels.service }} is away, so the loss of a replica would stop the service.
+          runbook: runbook.md#abreastseataway
+
+      - alert: AbreastKeeperFailing
+        expr: avg_over_time(abreast_keeping{state="failing"}[1m]) > 0.5 or abreast_kept_bytes > 0.9 * abreast_kept_limit_bytes
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.machine }} is failing or nearly full, and may not hold the answers of {{ $labels.service }}."
+          runbook: runbook.md#abreastkeeperfailing
+
+      - alert: AbreastServingAlone
+        expr: abreast_serves_alone == 1 and abreast_serving == 1
+        labels: {severity: critical}
+        annotations:
+          summary: An operator has let {{ $labels.machine }} answer for {{ $labels.service }} alone.
+          runbook: runbook.md#abreastservingalone
+
       - alert: AbreastBackupCutOff
         expr: max by (service) (abreast_obstacle{obstacle=~"backup_cut_off|backup_unheard|backup_lossy|clients_unreached"}) == 1
         for: 15s

@@ -1,4 +1,4 @@
-/* The arbiter, and protocol/membership/arbiter_session.cc. */
+/* The arbiter, and protocol/seats/arbiter_session.cc. */
 
 #ifdef NO_VERSION_GUARD
 #define at_least(version, least) true

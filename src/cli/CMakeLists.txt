@@ -24,6 +24,7 @@ abreast_library(cli
     restore_record_command.cc
     run_command.cc
     save_command.cc
+    serve_alone_command.cc
     seal_key_command.cc
     sealing.cc
     signal_command.cc

@@ -57,8 +57,9 @@ void check_etcds_files(const config::Arbiter& arbiter, Warnings& warnings) {
 }
 
 // Only the service is given its credentials.
-std::optional<config::StorageKey> check_key(const config::Storage& storage, Warnings& warnings) {
-  if (!storage.is_on() || !storage.key_credential.empty()) return std::nullopt;
+std::optional<config::StorageKey> check_key(const config::Config& config, Warnings& warnings) {
+  const config::Storage& storage = config.storage;
+  if (!config.needs_key() || !storage.key_credential.empty()) return std::nullopt;
   const config::StorageKey key = config::load_storage_key(storage);
   if (!storage.key_file.empty() && anyone_can_read(storage.key_file)) {
     warnings.push_back(fmt::format("Anyone can read {}, and with it the card data that is stored.",
@@ -163,7 +164,7 @@ std::vector<replica::Testimony> ask_running(const std::vector<config::Config>& s
 // Returns whether this release is known to be able to join.
 bool check_joining(const config::Config& config, const std::vector<config::Config>& services,
                    bool must_know, Warnings& warnings) {
-  if (!must_know && !runs_here(config)) return false;
+  if (!must_know && (config.is_keeper() || !runs_here(config))) return false;
   auto doubt = [&](const Error& error) {
     const std::string sentence =
         fmt::format("Cannot tell whether this release can join the service. {}", error.what());
@@ -178,13 +179,14 @@ bool check_joining(const config::Config& config, const std::vector<config::Confi
     return doubt(error);
   }
   const Installed installed{config.machine.name, replica::own_versions(),
-                            launch::hosted_interfaces()};
+                            launch::hosted_interfaces(), config.storage.is_on(),
+                            config.is_keeper() || config.service.keeper};
   for (const replica::Testimony& running : heard) {
     if (const auto obstacle = obstacle_to_upgrade(installed, running)) throw Error(*obstacle);
     if (!running.record || config.in_fleet()) continue;
     if (const auto namesake = daemon::namesake_in(*running.record, config)) throw Error(*namesake);
   }
-  if (config.in_fleet()) return !heard.empty();
+  if (config.in_fleet() || config.is_keeper()) return !heard.empty();
   const replica::Member& primary = heard.front().witness;
   std::optional<std::string> obstacle;
   try {
@@ -198,10 +200,10 @@ bool check_joining(const config::Config& config, const std::vector<config::Confi
 
 // Returns as check_joining() does.
 bool check_all(const Target& target, bool must_join, Warnings& warnings) {
-  config::Config config = target.load();
+  config::Config config = target.load_any();
   check_link(config.link, warnings);
   check_etcds_files(config.arbiter, warnings);
-  const std::optional<config::StorageKey> key = check_key(config.storage, warnings);
+  const std::optional<config::StorageKey> key = check_key(config, warnings);
   std::vector<config::Config> services;
   if (config.in_fleet()) {
     config::check_services(target.file);
@@ -210,11 +212,12 @@ bool check_all(const Target& target, bool must_join, Warnings& warnings) {
   } else {
     services.push_back(config);
   }
-  for (const config::Config& service : services)
-    check_against_machine(service, must_join, warnings);
+  for (const config::Config& service : services) {
+    if (!service.is_keeper()) check_against_machine(service, must_join, warnings);
+  }
   const bool can_join = check_joining(config, services, must_join, warnings);
-  if (can_join && key) try_on_store(config, *key, warnings);
-  if (key) check_stored_runtime(config, *key, warnings);
+  if (can_join && key && config.storage.is_on()) try_on_store(config, *key, warnings);
+  if (key && config.storage.is_on()) check_stored_runtime(config, *key, warnings);
   return can_join;
 }
 

@@ -18,6 +18,12 @@ CLI::App* add(CLI::App& app, const char* name, const char* help, const Action& a
 
 }  // namespace
 
+config::Config Target::load() const {
+  config::Config config = load_any();
+  if (config.is_keeper()) throw Error(admin::kNotOnKeeper);
+  return config;
+}
+
 void add_file_argument(CLI::App& command, Target& target) {
   command.add_option("FILE", target.file, "This machine's configuration")
       ->envname("ABREAST_CONFIG")

@@ -18,7 +18,9 @@ struct Target {
   std::string file = kDefaultFile;
   std::string service;  // one of a fleet's, or empty
 
-  config::Config load() const { return config::load_config(file, service); }
+  // Throws Error on a keeper, which has no server to act on.
+  config::Config load() const;
+  config::Config load_any() const { return config::load_config(file, service); }
 };
 
 using Action = std::function<void(const Target&)>;
@@ -58,6 +60,7 @@ void add_restore_command(CLI::App& app);
 void add_restore_record_command(CLI::App& app);
 void add_run_command(CLI::App& app);
 void add_save_command(CLI::App& app);
+void add_serve_alone_command(CLI::App& app);
 void add_seal_key_command(CLI::App& app);
 void add_signal_command(CLI::App& app);
 void add_status_command(CLI::App& app);

@@ -24,6 +24,8 @@ name = {service}
 address = {address}
 # The interface that faces the clients.
 interface = {interface}
+# The third seat, if that is no spare. It holds answers while this machine has no backup.
+{keeper}
 # The clients' router, or a VRRP pair's virtual address. Each replica probes it, to know that it can
 # reach the clients. Without it, they probe a neighbour that has asked for the service.
 {gateway}
@@ -71,6 +73,7 @@ user = {user}
 [storage]
 # With "checkpoint", every answer waits until it is on disk, encrypted, and so outlasts a power cut.
 # With "none" the state is in memory only. See /usr/share/doc/abreast/docs/storage.md.
+# The key also seals what another seat keeps, so it is needed in either mode.
 {storage}
 # Or, in place of key_file, so that the key need not lie on the same disk (see `abreast seal-key`):
 # key_credential = "storage-key"
@@ -98,30 +101,84 @@ user = {user}
 # guest_timeout_ms = 300
 )";
 
+constexpr const char* kKeepersText =
+    R"(# The keeper of an Abreast pair. It runs no server. It votes, and while the pair lacks a replica it
+# holds the other's changes, which it has no key to read. See
+# /usr/share/doc/abreast/docs/deployment.md. After a change, run `abreast check`.
+
+[machine]
+name = {machine}
+role = "keeper"
+admin_socket = "/run/abreast/admin.sock"
+
+[service]
+name = {service}
+address = {address}
+
+[link]
+# The replicas call it here, by any network. Their files have this as service.keeper.
+address = {link}
+certificate = "link.pem"
+key = "link.key"
+authority = "ca.pem"
+
+[arbiter]
+endpoints = {endpoints}
+
+[storage]
+# As the replicas have it. With "none" it keeps all in memory.
+mode = {storage}
+# Give it a disk that etcd doesn't use, or each will wait for the other's syncs.
+# folder = "/var/lib/abreast/store"
+# The most that it keeps, which may need to be 3.25 times the server's memory. By default it is half
+# of that disk, or of this machine's memory.
+# keeper_mib = 20480
+
+[http]
+# address = "127.0.0.1:7480"
+
+[timing]
+# As the replicas have it.
+{timing}
+)";
+
+// JSON's strings and arrays are also TOML's.
+std::string value(const nlohmann::json& given) { return given.dump(); }
+
+std::string timing_of(const Blanks& blanks) {
+  return (blanks.timing == "default" ? "# profile = " : "profile = ") + value(blanks.timing);
+}
+
 }  // namespace
+
+std::string first_config_of_keeper(const Blanks& blanks, const std::string& machine) {
+  using namespace fmt::literals;
+  return fmt::format(kKeepersText, "machine"_a = value(machine),
+                     "service"_a = value(blanks.service), "address"_a = value(blanks.address),
+                     "link"_a = value(blanks.keeper), "endpoints"_a = value(blanks.endpoints),
+                     "storage"_a = value(blanks.storage), "timing"_a = timing_of(blanks));
+}
 
 std::string first_config(const Blanks& blanks, const std::string& machine,
                          const std::string& link_address) {
   using namespace fmt::literals;
-  // JSON's strings and arrays are also TOML's.
-  auto value = [](const nlohmann::json& given) { return given.dump(); };
   std::string gateway =
       blanks.gateway.empty() ? "# gateway = \"198.18.0.1\"" : "gateway = " + value(blanks.gateway);
   std::string overlay = blanks.routers.empty() ? "# [overlay]\n# routers = [\"198.18.3.254\"]"
                                                : "[overlay]\nrouters = " + value(blanks.routers);
   std::string volumes = blanks.volumes.empty() ? "# volumes = [\"/srv/cards\"]"
                                                : "volumes = " + value(blanks.volumes);
-  std::string timing =
-      (blanks.timing == "default" ? "# profile = " : "profile = ") + value(blanks.timing);
-  std::string storage = "mode = " + value(blanks.storage) + (blanks.stores() ? "\n" : "\n# ") +
-                        "key_file = " + value(kStorageKeyFile);
+  std::string keeper =
+      blanks.keeper.empty() ? "# keeper = \"198.18.2.1:7400\"" : "keeper = " + value(blanks.keeper);
+  std::string storage =
+      "mode = " + value(blanks.storage) + "\nkey_file = " + value(kStorageKeyFile);
   return fmt::format(kText, "machine"_a = value(machine), "service"_a = value(blanks.service),
                      "address"_a = value(blanks.address), "interface"_a = value(blanks.interface),
                      "gateway"_a = gateway, "overlay"_a = overlay, "link"_a = value(link_address),
                      "endpoints"_a = value(blanks.endpoints), "command"_a = value(blanks.command),
                      "user"_a = value(blanks.user), "volumes"_a = volumes,
                      "both_hear"_a = blanks.both_hear ? "both_hear = true" : "# both_hear = false",
-                     "timing"_a = timing, "storage"_a = storage);
+                     "timing"_a = timing_of(blanks), "storage"_a = storage, "keeper"_a = keeper);
 }
 
 }  // namespace abreast::cli

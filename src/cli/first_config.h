@@ -15,6 +15,7 @@ struct Blanks {
   std::string interface;
   std::string gateway;               // may be empty
   std::vector<std::string> routers;  // empty on a flat network
+  std::string keeper;                // its address, or empty if the third seat is a spare
   std::vector<std::string> endpoints;
   std::vector<std::string> command;
   std::vector<std::string> volumes;
@@ -28,5 +29,6 @@ struct Blanks {
 
 std::string first_config(const Blanks& blanks, const std::string& machine,
                          const std::string& link_address);
+std::string first_config_of_keeper(const Blanks& blanks, const std::string& machine);
 
 }  // namespace abreast::cli

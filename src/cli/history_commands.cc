@@ -27,7 +27,7 @@ void add_listing(CLI::App& app, const char* name, const char* help, const char* 
                  const std::vector<std::string>& fields) {
   auto as_json = std::make_shared<bool>();
   add_command(app, name, help, [=](const Target& target) {
-    Json answer = ask(target.load(), name);
+    Json answer = ask(target.load_any(), name);
     *as_json ? fmt::print("{}\n", answer.dump()) : print_table(answer[list], fields);
   })->add_flag("--json", *as_json, "Prints one JSON object");
 }

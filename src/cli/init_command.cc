@@ -1,12 +1,14 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <ifaddrs.h>
+#include <netdb.h>
 #include <netinet/in.h>
 #include <pwd.h>
 #include <sys/stat.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <regex>
 #include <sstream>
 
 #include "base/descriptor.h"
@@ -27,13 +29,15 @@ using config::Path;
 
 constexpr const char* kLinkPort = ":7400";
 constexpr const char* kPackagedUser = "abreast-guest";
-constexpr ptrdiff_t kStandardMachines = 3;
+constexpr const char* kUsualKeeper = "keeper";
+constexpr size_t kSeats = 3;
 constexpr mode_t kPublic = 0644;
 constexpr mode_t kSecret = 0600;
 
 struct Arguments {
   std::string folder = "abreast-machines";
   std::vector<std::string> machines;
+  std::string keeper;
   Blanks blanks;
   std::set<std::string> given;  // the keys that options have set, of those in own_keys()
   std::string client;
@@ -78,7 +82,8 @@ std::vector<config::Config> earlier_configs(const Path& top) {
 
 std::optional<config::Config> earlier_of_service(const Arguments& arguments) {
   for (config::Config& earlier : earlier_configs(arguments.folder)) {
-    if (earlier.service.name == arguments.blanks.service) return std::move(earlier);
+    if (earlier.service.name == arguments.blanks.service && !earlier.is_keeper())
+      return std::move(earlier);
   }
   return std::nullopt;
 }
@@ -92,9 +97,8 @@ std::map<std::string, nlohmann::json> own_keys(const Blanks& blanks) {
 }
 
 // With all that has been changed there by hand, since much of that must be alike on every machine.
-std::string copy_of(const config::Config& earlier, const Arguments& arguments,
+std::string copy_of(const config::Config& earlier, const Arguments& arguments, const Blanks& blanks,
                     const std::string& name, const std::string& address) {
-  const Blanks& blanks = arguments.blanks;
   std::string text = config::read_text_file(earlier.machine.file, "the others' settings");
   auto set = [&](const std::string& key, const nlohmann::json& value) {
     text = config::with_key({text, earlier.machine.file}, key,
@@ -103,13 +107,13 @@ std::string copy_of(const config::Config& earlier, const Arguments& arguments,
   set("machine.name", name);
   set("machine.host", nullptr);
   set("link.address", address);
+  if (!blanks.keeper.empty()) set("service.keeper", blanks.keeper);
   for (const auto& [key, value] : own_keys(blanks)) {
     if (arguments.given.contains(key)) set(key, value);
   }
-  if (earlier.storage.key_command.empty() || !blanks.stores()) {
-    set("storage.key_command", nullptr);
+  if (earlier.storage.key_command.empty()) {
     set("storage.key_credential", nullptr);  // it is sealed to that machine
-    set("storage.key_file", blanks.stores() ? nlohmann::json(kStorageKeyFile) : nullptr);
+    set("storage.key_file", kStorageKeyFile);
   }
   return text;
 }
@@ -133,36 +137,100 @@ void say_what_was_copied(const config::Config& earlier, const Arguments& argumen
   }
 }
 
-// The text of each machine's file, by its name. Every mistake is found before anything is written.
+struct Machine {
+  std::string name;
+  std::string address;
+
+  std::string host() const { return address.substr(0, address.find(':')); }
+};
+
+Machine machine_from(const std::string& word, const char* option) {
+  const size_t equals = word.find('=');
+  if (equals == std::string::npos) throw Error(fmt::format("Give {} like a=198.18.1.1.", option));
+  const std::string address = word.substr(equals + 1);
+  return {word.substr(0, equals),
+          address + (address.find(':') == std::string::npos ? kLinkPort : "")};
+}
+
+// Empty if it has no IPv4 address that this machine can find.
+std::string host_of(const std::string& url) {
+  std::smatch parts;
+  const addrinfo wanted{.ai_family = AF_INET};
+  addrinfo* found = nullptr;
+  if (!std::regex_search(url, parts, std::regex("//([^:/]+)")) ||
+      getaddrinfo(parts.str(1).c_str(), nullptr, &wanted, &found) != 0)
+    return {};
+  const uint32_t host = ntohl(reinterpret_cast<sockaddr_in*>(found->ai_addr)->sin_addr.s_addr);
+  freeaddrinfo(found);
+  return wire::Ipv4Address{host}.text();
+}
+
+// The one that this run is to write, if any. `replicas` are those of earlier runs too.
+std::optional<Machine> new_keeper(const Arguments& arguments,
+                                  const std::vector<Machine>& replicas) {
+  const auto is_third = [&](const std::string& host) {
+    return !host.empty() && std::ranges::count(replicas, host, &Machine::host) == 0;
+  };
+  if (!arguments.keeper.empty()) {
+    const Machine given = machine_from(arguments.keeper, "--keeper");
+    if (!is_third(given.host())) throw Error("A keeper needs a machine that runs no replica.");
+    return given;
+  }
+  if (replicas.size() >= kSeats) return std::nullopt;
+  for (const std::string& url : arguments.blanks.endpoints) {
+    if (const std::string host = host_of(url); is_third(host))
+      return Machine{kUsualKeeper, host + kLinkPort};
+  }
+  throw Error(
+      "A service needs three machines, and no member of etcd is known to be on a third. Give "
+      "another --machine, or --keeper NAME=IP for one that runs no server.");
+}
+
+// The text of each new machine's file, by its name. Every mistake is found before anything is
+// written.
 std::map<std::string, std::string> make_configs(const Arguments& arguments) {
-  std::map<std::string, std::string> texts;
-  std::set<std::string> addresses;
-  for (const config::Config& earlier : earlier_configs(arguments.folder))
-    addresses.insert(earlier.link.address.text());
   Blanks blanks = arguments.blanks;
   if (blanks.gateway.empty() && blanks.routers.empty())
     blanks.gateway = default_gateway(blanks.interface);
-  const std::optional<config::Config> model = earlier_of_service(arguments);
-  for (const std::string& machine : arguments.machines) {
-    size_t equals = machine.find('=');
-    if (equals == std::string::npos) throw Error("Give each --machine like a=198.18.1.1.");
-    std::string name = machine.substr(0, equals);
-    std::string address = machine.substr(equals + 1);
-    if (address.find(':') == std::string::npos) address += kLinkPort;
-    std::string text =
-        model ? copy_of(*model, arguments, name, address) : first_config(blanks, name, address);
-    Path folder = Path(arguments.folder) / name;
+  std::set<std::string> addresses;
+  std::vector<Machine> replicas;
+  for (const config::Config& earlier : earlier_configs(arguments.folder)) {
+    const std::string& address = *addresses.insert(earlier.link.address.text()).first;
+    if (earlier.service.name != blanks.service) continue;
+    if (earlier.is_keeper()) blanks.keeper = address;
+    if (!earlier.is_keeper()) replicas.push_back({earlier.machine.name, address});
+  }
+  std::vector<Machine> added;
+  for (const std::string& word : arguments.machines)
+    replicas.push_back(added.emplace_back(machine_from(word, "each --machine")));
+  if (!blanks.keeper.empty() && !arguments.keeper.empty()) {
+    throw Error(fmt::format("There is a keeper already. If it is gone, remove its folder from {}.",
+                            arguments.folder));
+  }
+  const auto keeper = blanks.keeper.empty() ? new_keeper(arguments, replicas) : std::nullopt;
+  if (keeper) blanks.keeper = keeper->address;
+
+  std::map<std::string, std::string> texts;
+  const auto add = [&](const Machine& machine, const std::string& text) {
+    const Path folder = Path(arguments.folder) / machine.name;
     const config::Config config = config::parse_config({text, folder / "abreast.toml"});
-    if (exists(symlink_status(folder))) {
+    if (exists(symlink_status(folder)))
       throw Error(fmt::format("{} exists already, so nothing was written.", folder.string()));
-    }
-    if (!texts.emplace(name, text).second) throw Error("Each machine needs a name of its own.");
+    if (!texts.emplace(machine.name, text).second)
+      throw Error("Each machine needs a name of its own.");
     if (!addresses.insert(config.link.address.text()).second) {
       throw Error(fmt::format(
           "Another machine has the address {}. If that one is gone, remove its folder from {}.",
-          address, arguments.folder));
+          machine.address, arguments.folder));
     }
+  };
+  const std::optional<config::Config> model = earlier_of_service(arguments);
+  for (const Machine& machine : added) {
+    add(machine, model ? copy_of(*model, arguments, blanks, machine.name, machine.address)
+                       : first_config(blanks, machine.name, machine.address));
   }
+  if (model && model->timing.profile == config::TimingProfile::kFast) blanks.timing = "fast";
+  if (keeper) add(*keeper, first_config_of_keeper(blanks, keeper->name));
   return texts;
 }
 
@@ -195,7 +263,8 @@ std::string find_or_make_storage_key(const Path& top) {
   config::Storage storage;
   storage.key_file = top / kStorageKeyFile;
   if (!exists(storage.key_file)) {
-    if (earlier_storage(top) != config::StorageMode::kNone) {
+    const auto has_key = [](const config::Config& earlier) { return earlier.storage.names_key(); };
+    if (std::ranges::any_of(earlier_configs(top), has_key)) {
       throw Error(fmt::format("A new machine needs the others' storage key, so put it back as {}.",
                               storage.key_file.string()));
     }
@@ -203,12 +272,6 @@ std::string find_or_make_storage_key(const Path& top) {
   }
   config::load_storage_key(storage);  // so that one which is damaged is not handed on
   return config::read_text_file(storage.key_file, "the storage key");
-}
-
-// Those of earlier runs too.
-ptrdiff_t count_machines(const Path& top) {
-  return std::ranges::count_if(std::filesystem::directory_iterator(top),
-                               [](const Path& folder) { return exists(folder / "abreast.toml"); });
 }
 
 bool is_this_machine(const config::Config& config) {
@@ -250,15 +313,30 @@ std::string give_key(const Path& top, const config::Config& config, const std::s
   return with_sealed_key({text, folder / "abreast.toml"});
 }
 
+void introduce_keeper(const config::Config& keeper, bool has_earlier_replicas) {
+  const config::SocketAddress& address = keeper.link.address;
+  fmt::print("{} is the third seat, at {}. It needs the package too, but runs no server.\n",
+             keeper.machine.name, address.text());
+  if (!wire::is_remote_host(address.host)) {
+    fmt::print(
+        "No other machine can reach it there. To put it elsewhere, give --keeper NAME=IP.\n");
+  }
+  if (has_earlier_replicas) {
+    fmt::print("On each earlier machine, put keeper = \"{}\" under [service].\n", address.text());
+  }
+}
+
 void init(Arguments arguments) {
   auto texts = make_configs(arguments);
   Path top = arguments.folder;
   auto config_of = [&](const std::string& name) {
     return config::parse_config({texts.at(name), top / name / "abreast.toml"});
   };
-  const config::Config first = config_of(texts.begin()->first);
+  const config::Config first = config_of(
+      machine_from(arguments.machines.empty() ? arguments.keeper : arguments.machines.front(), "")
+          .name);
   const std::optional<config::Config> model = earlier_of_service(arguments);
-  if (!model) {
+  if (!model && !first.is_keeper()) {
     std::ranges::copy(find_data_volumes(first, arguments.client),
                       std::back_inserter(arguments.blanks.volumes));
     texts = make_configs(arguments);
@@ -266,19 +344,21 @@ void init(Arguments arguments) {
   if (!exists(top)) or_throw(mkdir(top.c_str(), S_IRWXU), "create " + top.string());
   Identity authority = find_or_make_authority(arguments);
   const bool stores = arguments.blanks.stores();
-  const bool needs_key = stores && !first.storage.key_file.empty();
+  const bool needs_key = !first.storage.key_file.empty();
   if (needs_key) find_or_make_storage_key(top);
-  if (model) say_what_was_copied(*model, arguments);
+  if (model && !first.is_keeper()) say_what_was_copied(*model, arguments);
   for (const auto& [name, text] : texts) {
     Identity identity = make_machine_identity(authority, name, arguments.days);
     Path folder = top / name;
     or_throw(mkdir(folder.c_str(), S_IRWXU), "create " + folder.string());
-    write_new(folder / "abreast.toml", needs_key ? give_key(top, config_of(name), text) : text,
-              kPublic);
+    const config::Config config = config_of(name);
+    write_new(folder / "abreast.toml",
+              config.storage.key_file.empty() ? text : give_key(top, config, text), kPublic);
     write_new(folder / "ca.pem", authority.certificate, kSecret);
     write_new(folder / "link.pem", identity.certificate, kPublic);
     write_new(folder / "link.key", identity.key, kSecret);
     fmt::print("Copy {}/* to /etc/abreast on {}.\n", folder.string(), name);
+    if (config.is_keeper()) introduce_keeper(config, model.has_value());
   }
   if (arguments.blanks.both_hear) {
     fmt::print("{}",
@@ -293,7 +373,6 @@ void init(Arguments arguments) {
                (top / kStorageKeyFile).string());
   }
   if (!stores) fmt::print("{}\n", admin::kRiskOfNoStorage);
-  if (count_machines(top) < kStandardMachines) fmt::print("{}\n", admin::kRiskOfTwoMachines);
 }
 
 }  // namespace
@@ -310,18 +389,22 @@ void add_init_command(CLI::App& app) {
       "      --machine a=198.18.0.2 --machine b=198.18.0.3 --machine c=198.18.0.4 \\\n"
       "      --etcd http://198.18.0.4:2379 -- /usr/bin/memcached -U 0\n"
       "It runs the server briefly, as the doctor does, to find the folders of its data.\n"
+      "With fewer than three machines it also writes a keeper, on etcd's machine.\n"
       "Nothing is ever overwritten. To add a machine, run it again with only that one: its file\n"
       "is then a copy of the others'.");
   auto add = [&](const char* name, auto& target, const char* type, const char* help) {
     return command->add_option(name, target, help)->type_name(type)->allow_extra_args(false);
   };
-  add_server_command(*command, blanks.command, "The server and its arguments, after --")
-      ->required();
+  CLI::Option* server =
+      add_server_command(*command, blanks.command, "The server and its arguments, after --");
   add("--service", blanks.service, "NAME", "The service's name")->required();
   add("--address", blanks.address, "IP", "What clients connect to: an unused one")->required();
-  add("--interface", blanks.interface, "NAME", "The one that faces the clients")->required();
+  CLI::Option* interface =
+      add("--interface", blanks.interface, "NAME", "The one that faces the clients");
   add("--machine", arguments->machines, "NAME=IP", "A machine, and its own address: one for each")
-      ->required();
+      ->needs(server, interface);
+  add("--keeper", arguments->keeper, "NAME=IP",
+      "A third seat that runs no server; by default, with under three machines, on etcd's");
   add("--etcd", blanks.endpoints, "URL", "A member of etcd: one for each")->required();
   add("--gateway", blanks.gateway, "IP",
       "The clients' router, on that interface; by default its default route's");
@@ -352,6 +435,9 @@ void add_init_command(CLI::App& app) {
   add("--out", arguments->folder, "FOLDER", "Gets the authority, and a folder for each machine")
       ->capture_default_str();
   command->callback([arguments, command, both_hear, storage] {
+    if (arguments->machines.empty() &&
+        (arguments->keeper.empty() || earlier_configs(arguments->folder).empty()))
+      throw Error("Give --machine for each machine, or --keeper to add one to those of --out.");
     // Short timeouts gain nothing unless the backup hears. A flat network may hold strangers.
     Blanks& given = arguments->blanks;
     if (both_hear->count() == 0) given.both_hear = !given.routers.empty() && given.timing == "fast";
@@ -359,7 +445,7 @@ void add_init_command(CLI::App& app) {
     if (const Path top = arguments->folder; storage->count() == 0 && exists(top / "ca.pem")) {
       const config::StorageMode others = earlier_storage(top);
       if (others == config::StorageMode::kLog) given.storage = "log";
-      if (others == config::StorageMode::kNone && !exists(top / kStorageKeyFile))
+      if (others == config::StorageMode::kNone && !earlier_configs(top).empty())
         given.storage = "none";
     }
     arguments->given = {"service.interface", "arbiter.endpoints", "storage.mode"};

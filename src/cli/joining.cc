@@ -5,6 +5,17 @@
 namespace abreast::cli {
 namespace {
 
+constexpr uint32_t kLastLinkWithoutSeats = 28;
+
+std::string step_to_seats(const Installed& installed) {
+  if (!installed.stores) {
+    return "Its state is only in memory, so put the old package back, and first turn storage on";
+  }
+  return fmt::format(
+      "{} `abreast stop`, upgrade every machine, and start them",
+      installed.has_keeper ? "Run" : "Unless the service has a spare, add a keeper. Then run");
+}
+
 std::optional<std::string> reason_against(const Installed& installed,
                                           const replica::Testimony& running) {
   const std::string& name = running.witness.name;
@@ -18,6 +29,9 @@ std::optional<std::string> reason_against(const Installed& installed,
   }
   const replica::Versions& ours = installed.versions;
   const replica::Versions& theirs = *running.versions;
+  if (theirs.link.newest <= kLastLinkWithoutSeats && ours.link.oldest > kLastLinkWithoutSeats)
+    return fmt::format("{} runs {}, which has no seats. {}. See \"From 0.2.0\" in upgrading.md",
+                       name, theirs.abreast, step_to_seats(installed));
   if (!ours.link.overlaps(theirs.link)) {
     return fmt::format(
         "{} runs {}, which speaks {} of the link's messages, and this one {}. Install {}", name,

@@ -11,6 +11,8 @@ struct Installed {
   std::string machine;
   replica::Versions versions;
   std::set<std::string> hosted_interfaces;
+  bool stores = false;  // by its settings, as is the next
+  bool has_keeper = false;
 };
 
 // Says what stands in the way, and what to do. `running` may be this machine's own process.

@@ -41,6 +41,7 @@ int run_command(int argc, char** argv) {
   add_save_command(app);
   add_restore_command(app);
   add_restore_record_command(app);
+  add_serve_alone_command(app);
   add_overlay_command(app);
   add_describe_command(app);
   std::vector<std::string> words(argv + 1, argv + argc);

@@ -18,7 +18,7 @@ namespace {
 
 // A fleet's machine mounts the volumes of all its services, since it may be given any.
 std::vector<config::Config> services_with_volumes(const Target& target) {
-  std::vector<config::Config> services{target.load()};
+  std::vector<config::Config> services{target.load_any()};
   if (services.front().in_fleet()) {
     const std::set<std::string> names = config::list_services(services.front().fleet);
     services.clear();

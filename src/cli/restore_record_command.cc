@@ -1,10 +1,11 @@
 #include <fmt/chrono.h>
+#include <fmt/format.h>
 
 #include <thread>
 
 #include "cli/command.h"
 #include "daemon/loop/arbiter.h"
-#include "protocol/membership/record_from_disks.h"
+#include "protocol/membership/revival.h"
 
 namespace abreast::cli {
 namespace {
@@ -14,10 +15,11 @@ constexpr const char* kMayBeStale =
     "none is left, `abreast restore-record --revive` resets every connection and serves this "
     "state.";
 
-constexpr Duration kLeastIntroductionWait = 1s;
+constexpr Duration kMachinesDecideWithin = 25s;
 
 struct Options {
   bool revive = false;
+  bool without_silent = false;
   bool confirmed = false;
 };
 
@@ -43,41 +45,51 @@ void confirm(const config::Config& config) {
   demand_service_name(config);
 }
 
-// A machine that nobody knows of can't be named as silent, so all that were heard are.
-void tell_of_choice(const replica::RecordFromDisks& disks, const daemon::Census& census) {
-  const auto describe = [](const replica::Testimony& spare) -> std::string {
-    if (!spare.checkpoint) return "no checkpoint";
-    const std::string of_epoch = fmt::format("a checkpoint of epoch {}", spare.checkpoint->epoch);
-    return spare.checkpoint_unix_ms == 0
-               ? of_epoch
-               : fmt::format("{}, from {:%F %T} UTC", of_epoch,
-                             fmt::gmtime(std::time_t{spare.checkpoint_unix_ms / 1000}));
+// A machine that has just started looks at its disk first, and then loads it if it may.
+daemon::Census settled_census(const config::Config& config) {
+  for (const Time deadline = Clock::now() + kMachinesDecideWithin;;) {
+    daemon::Census census = daemon::take_census(config);
+    const replica::Revival revival(census.records(), census.spares);
+    if (!revival.record() || revival.undecided() == nullptr || Clock::now() > deadline)
+      return census;
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
+void tell_of_choice(const replica::Revival& revival, const daemon::Census& census) {
+  const auto describe = [](const replica::Recoverable& state) {
+    const std::string of_epoch = fmt::format("a state of epoch {}", state.position.epoch);
+    return state.unix_ms == 0 ? of_epoch
+                              : fmt::format("{}, from {:%F %T} UTC", of_epoch,
+                                            fmt::gmtime(std::time_t{state.unix_ms / 1000}));
   };
-  for (const replica::Testimony& spare : census.spares)
-    fmt::print("{} answers, and has {}.\n", spare.witness.name, describe(spare));
-  if (const replica::Testimony* furthest = disks.furthest()) {
-    fmt::print("The latest of those is {}'s: {}. Any other machine may have a later one.\n",
-               furthest->witness.name, describe(*furthest));
+  for (const replica::Testimony& each : census.spares) {
+    fmt::print("{} {}.\n", each.witness.name,
+               each.recoverable ? "could serve " + describe(*each.recoverable)
+               : each.is_keeper ? "is a keeper, and answers"
+                                : "has no state that it could serve");
+  }
+  for (const std::string& name : revival.silent())
+    fmt::print("{} is silent, and may have a later state.\n", name);
+  if (const replica::Testimony* furthest = revival.furthest()) {
+    fmt::print("The latest of those is {}'s: {}.\n", furthest->witness.name,
+               describe(furthest->recoverable.value()));
   }
   std::fflush(stdout);
 }
 
-// A machine that has just started says where it is only once it has seen that the service is down.
-daemon::Census patient_census(const config::Config& config) {
-  std::this_thread::sleep_for(kLeastIntroductionWait + 2 * config.arbiter.touch_interval);
-  return daemon::take_census(config);
-}
-
-// Where no replica has the state in memory. Says whether there was a record to write.
+// Where no replica has the state in memory. Says whether the service has ever run.
 bool restore_from_disks(const config::Config& config, const Options& options) {
   const std::optional<std::string> old =
       daemon::insist(config, {.key = daemon::record_key(config)}).value;
-  const daemon::Census census =
-      options.revive ? patient_census(config) : daemon::take_census(config);
-  const replica::RecordFromDisks disks(replica::decode_record(old.value_or("")),
-                                       {census.remembered.begin(), census.remembered.end()},
-                                       census.spares);
-  if (!disks.is_needed()) return false;
+  const daemon::Census census = settled_census(config);
+  const replica::Revival revival(census.records(), census.spares);
+  if (!revival.record()) return false;
+  if (const replica::Testimony* machine = revival.recovering()) {
+    fmt::print("{} is bringing {} back, with the latest state.\n", machine->witness.name,
+               config.service.name);
+    return true;
+  }
   const auto refuse_if_state_lives = [&](const daemon::Census& taken) {
     if (const auto sign = daemon::sign_of_life(config, taken)) {
       throw Error(
@@ -86,29 +98,39 @@ bool restore_from_disks(const config::Config& config, const Options& options) {
     }
   };
   refuse_if_state_lives(census);
+  // Seats do this themselves.
+  if (revival.record()->seats.empty() && old != encode_record(*revival.record()) &&
+      revival.silent().empty() && !options.revive) {
+    daemon::replace_record(config, old, *revival.record());
+    fmt::print("Wrote the record of {}. The latest disk now brings it back.\n",
+               config.service.name);
+    return true;
+  }
   name_the_silent(census);
-  const std::optional<std::string> doubt = disks.doubt();
-  if (doubt) tell_of_choice(disks, census);
-  if (doubt && disks.revived().disks.empty()) {
+  tell_of_choice(revival, census);
+  if (revival.furthest() == nullptr) {
     throw Error(
         "No machine that answers has a checkpoint that it can load, so even --revive has nothing "
-        "to "
-        "revive, and nothing was changed. Start a machine that has one, or give `abreast restore` "
-        "an "
-        "archive.");
+        "to revive, and nothing was changed. Start a machine that has one, or give `abreast "
+        "restore` an archive.");
   }
-  if (doubt && !options.revive) {
-    throw Error(fmt::format(
-        "The disks may lack the latest state, since {}. Start every machine, and try again. If "
-        "that can't help, `abreast restore-record --revive` resets every connection, and serves "
-        "the latest disk of those that answer.",
-        *doubt));
+  if (options.without_silent && revival.lacks_only_bystanders()) {
+    daemon::replace_record(config, old, revival.without_silent());
+    fmt::print("Wrote the record of {}. The latest disk now brings it back.\n",
+               config.service.name);
+    return true;
   }
-  if (doubt && !options.confirmed) {
+  if (!options.revive) {
+    throw Error(
+        "The disks may lack the latest state. Start every machine: the service then comes back by "
+        "itself, if it can. If that can't help, `abreast restore-record --revive` resets every "
+        "connection, and serves the latest state of those that answer.");
+  }
+  if (!options.confirmed) {
     confirm(config);
     refuse_if_state_lives(daemon::take_census(config));
   }
-  daemon::replace_record(config, old, doubt ? disks.revived() : disks.restored());
+  daemon::replace_record(config, old, revival.revived());
   fmt::print("Wrote the record of {}. The latest disk now brings it back.\n", config.service.name);
   return true;
 }
@@ -120,18 +142,20 @@ void restore_record(Target target, const Options& options) {
     target.service = status["service"].get<std::string>();
     config = target.load();
   }
-  if (status["role"] == "spare" && !config.in_fleet() && restore_from_disks(config, options))
-    return;
+  const bool has_no_state = status["role"] == "spare" || status["role"] == "keeper";
+  if (has_no_state && !config.in_fleet() && restore_from_disks(config, options)) return;
   if (status["record_lost"] == true) refuse_if_rival_lives(config, /*revives=*/false);
   std::string command = "restore-record";
   nlohmann::json answer = ask(config, command);
   if (answer["restoring"] == false && answer["may_be_stale"] == false) {
-    if (status["role"] != "spare" && !daemon::read_record(config).record) {
+    if (has_no_state) throw Error("This machine has no record that the arbiter lacks.");
+    if (!daemon::read_record(config).record) {
       throw Error(
           "etcd has no record, but this replica has yet to see that. Try again soon, and if this "
           "lasts, see the advice in `abreast status`. Don't run `abreast create`.");
     }
-    throw Error("This replica has no record that the arbiter lacks.");
+    fmt::print("etcd has the record of {}, so there is nothing to restore.\n", config.service.name);
+    return;
   }
   for (Time deadline = Clock::now() + 5s;; answer = ask(config, command)) {
     if (answer["may_be_stale"] == true) {
@@ -147,9 +171,7 @@ void restore_record(Target target, const Options& options) {
     } else if (answer["restoring"] == false) {
       return;
     } else if (Clock::now() > deadline) {
-      throw Error(answer["awaits_partner"] == true
-                      ? "The primary is alive. Run this there, and check that it reaches etcd."
-                      : "The arbiter did not take the record.");
+      throw Error("The arbiter did not take the record.");
     }
     std::this_thread::sleep_for(50ms);
   }
@@ -161,8 +183,8 @@ void add_restore_record_command(CLI::App& app) {
   auto options = std::make_shared<Options>();
   CLI::App* command =
       add_command(app, "restore-record",
-                  "Writes the record back into an etcd that has lost it, if this replica or the "
-                  "disks provably have the latest state",
+                  "Writes the record over another history's, or says what --revive would serve. "
+                  "Two seats restore a lost record by themselves",
                   [=](const Target& target) { restore_record(target, *options); });
   // This saves an older state where the latest is lost, and --yes lets a script do so. Both are off
   // because answers that clients have seen are undone, and have no gain to measure. Use them once
@@ -170,6 +192,11 @@ void add_restore_record_command(CLI::App& app) {
   CLI::Option* revive = command->add_flag("--revive", options->revive,
                                           "Serves this replica's state even if it may be stale, "
                                           "with fresh entropy and every connection reset");
+  // This gains a return with connections kept. It is off because the silent seat may be all that
+  // knows of a later state, if a disk and etcd have both been put back. Use it where neither has.
+  // journal/three-seats.md
+  command->add_flag("--without-silent", options->without_silent,
+                    "Serves from the two disks that answer, though the third seat is silent");
   command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name")
       ->needs(revive);
 }

@@ -11,6 +11,7 @@
 #include "cli/command.h"
 #include "daemon/loop/confinement.h"
 #include "daemon/loop/fleet_agent_loop.h"
+#include "daemon/loop/fleet_keeper_loop.h"
 #include "daemon/loop/loop.h"
 #include "daemon/loop/resident_code.h"
 #include "daemon/loop/stray_signals.h"
@@ -77,6 +78,19 @@ void run_replica(const config::Config& config) {
   if (loop.was_stopped()) throw CLI::RuntimeError(daemon::kStoppedStatus);
 }
 
+template <typename Loop>
+void run_keeper(const config::Config& config) {
+  daemon::confine_keeper();
+  begin_running(config);
+  const daemon::StraySignals stray_signals;
+  Loop loop(config);
+  const daemon::Supervisor supervisor(config.machine.admin_socket, [&] { return loop.is_stuck(); });
+  // Without storage, what it holds would end with it.
+  const daemon::Watchdog watchdog(
+      {[&] { return loop.is_stuck(); }, [&] { return config.storage.is_on(); }});
+  if (loop.run() == daemon::KeeperEnding::kStopped) throw CLI::RuntimeError(daemon::kStoppedStatus);
+}
+
 // The other services need this agent all the same, and one's lone primary may be waiting for it.
 void warn_of_unusable_services(const config::Path& file) {
   try {
@@ -87,6 +101,8 @@ void warn_of_unusable_services(const config::Path& file) {
 }
 
 void run(const config::Config& config, const config::Path& file) {
+  if (config.is_keeper() && config.in_fleet()) return run_keeper<daemon::FleetKeeperLoop>(config);
+  if (config.is_keeper()) return run_keeper<daemon::KeeperLoop>(config);
   if (!config.in_fleet()) return run_replica(config);
   begin_running(config);
   warn_of_unusable_services(file);
@@ -101,9 +117,10 @@ void run(const config::Config& config, const config::Path& file) {
 }  // namespace
 
 void add_run_command(CLI::App& app) {
-  add_command(app, "run",
-              "Runs this machine: as a pair's replica, or for whichever pair of a fleet needs it",
-              [](const Target& target) { run(target.load(), target.file); });
+  add_command(
+      app, "run",
+      "Runs this machine: as a pair's replica or keeper, or for whichever pair of a fleet needs it",
+      [](const Target& target) { run(target.load_any(), target.file); });
 
   struct Arguments {
     Target target;

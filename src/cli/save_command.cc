@@ -24,8 +24,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kRolledBack =
-    "etcd has been rolled back, so this machine's disk may lack what clients have been told. Run "
-    "`abreast restore-record` first.";
+    "etcd has been rolled back, so this machine's disk may lack what clients have been told. "
+    "Start the service first.";
 
 struct Checkpoint {
   uint64_t lineage = 0;
@@ -36,12 +36,10 @@ struct Checkpoint {
   throw Error(sentences + " --even-if-stale saves it all the same.");
 }
 
-// The arbiter's record, with the notices beside it. It must list this machine's disk.
-std::pair<replica::Record, std::vector<std::string>> ask_arbiter(const config::Config& config) {
-  const replica::ArbiterReply reply = daemon::from_etcd(
-      0, daemon::insist(config, daemon::to_etcd(config, {.wants_notices = true})));
-  const std::optional<replica::Record> record = replica::decode_record(reply.text.value_or(""));
-  if (record && record->disk_of(config.machine.name) != nullptr) return {*record, reply.notices};
+// It must list this machine's disk.
+replica::Record ask_arbiter(const config::Config& config) {
+  const std::optional<replica::Record> record = daemon::read_record(config).record;
+  if (record && record->disk_of(config.machine.name) != nullptr) return *record;
   std::vector<std::string> names;
   for (const replica::Disk& disk : record ? record->disks : std::vector<replica::Disk>{})
     names.push_back(disk.machine);
@@ -52,23 +50,28 @@ std::pair<replica::Record, std::vector<std::string>> ask_arbiter(const config::C
 
 struct Evidence {
   replica::Record record;
-  replica::LatestState latest;
+  store::Position floor;      // the disk must have come so far
   bool replica_runs = false;  // on this machine
 };
 
 // The record is read last, so nobody knows of a later one unless the arbiter has forgotten that.
 Evidence gather_evidence(const config::Config& config) {
-  const daemon::Census census = daemon::take_census(config);
-  const auto [record, notices] = ask_arbiter(config);
-  replica::LatestState latest(record, config.machine.name);
-  for (const std::string& notice : notices) latest.read_notice(notice);
-  for (const replica::Record& each : census.remembered) latest.hear_of(each);
-  for (const replica::Testimony& each : census.holders) latest.hear(each);
-  for (const replica::Testimony& each : census.spares) latest.hear(each);
-  if (census.own) latest.hear(*census.own);
-  latest.hear_of(census.kept);
-  if (latest.arbiter_is_behind()) refuse(kRolledBack);
-  return {record, latest, census.own.has_value()};
+  daemon::Census census = daemon::take_census(config);
+  Evidence evidence{ask_arbiter(config), {}, census.own.has_value()};
+  std::vector<replica::Record> known = census.records();
+  std::ranges::move(census.spares, std::back_inserter(census.holders));
+  if (census.own) census.holders.push_back(*census.own);
+  for (const replica::Testimony& each : census.holders) {
+    const replica::Record theirs =
+        each.record.value_or(each.latest_seen.value_or(replica::Record{}));
+    known.push_back(theirs);
+    if (theirs.lineage == evidence.record.lineage)
+      evidence.floor = std::max(evidence.floor, each.floor);
+  }
+  for (const replica::Record& each : known) {
+    if (each.is_later_than(evidence.record)) refuse(kRolledBack);
+  }
+  return evidence;
 }
 
 store::Survey survey_whole(store::Disk& disk, const store::Key& key, uint64_t lineage) {
@@ -84,13 +87,13 @@ Checkpoint latest_of(store::Disk& disk, const store::Key& key, const config::Con
   Checkpoint checkpoint{lineage, survey_whole(disk, key, lineage)};
   const store::Found& found = checkpoint.survey.found;
   const replica::ServiceDescription service = service_in(found.description);
-  if (const auto flaw =
-          evidence.latest.flaw_of({service.machine, found.mark.position, 0, service.is_archive}))
+  if (const auto flaw = flaw_of({service.machine, found.mark.position, service.is_archive},
+                                config.machine.name, evidence.record, evidence.floor))
     refuse("This machine's disk " + *flaw);
   // There may have been a failover meanwhile.
-  if (is_ahead_of(found.mark.position, evidence.record) &&
-      is_ahead_of(found.mark.position,
-                  daemon::read_record(config).record.value_or(evidence.record)))
+  if (found.mark.position > evidence.record.end_of_epoch() &&
+      found.mark.position >
+          daemon::read_record(config).record.value_or(evidence.record).end_of_epoch())
     refuse(kRolledBack);
   return checkpoint;
 }

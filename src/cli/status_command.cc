@@ -75,8 +75,8 @@ void add_status_command(CLI::App& app) {
   CLI::App* status =
       add_command(app, "status", "Shows the pair as this machine sees it, or a whole fleet",
                   [=](const Target& target) {
-                    if (options->watch) watch(target.load(), *options);
-                    fmt::print("{}", describe(target.load(), *options));
+                    if (options->watch) watch(target.load_any(), *options);
+                    fmt::print("{}", describe(target.load_any(), *options));
                   });
   status->add_flag("--json", options->as_json,
                    "Prints one JSON object, or one a line with --watch");

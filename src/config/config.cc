@@ -38,6 +38,7 @@ void read_keys(Document& file, Config& config) {
 
   file.required("machine.name").name(machine.name, kMaxMachineNameBytes);
   file.optional("machine.host").name(machine.host, HOST_NAME_MAX);
+  file.optional("machine.role").choice(machine.role, {"replica", "keeper"});
   file.required("machine.admin_socket").path(machine.admin_socket);
   file.optional("machine.warm_spare").flag(machine.warm_spare);
   file.optional("machine.spin_us").duration(machine.spin, 0us, 1'000'000us);
@@ -50,12 +51,15 @@ void read_keys(Document& file, Config& config) {
   file.optional("fleet.claim_timeout_ms").duration(fleet.claim_timeout, 1000ms, 600'000ms);
   if (in_fleet) arbiter.touch_interval = kTouchIntervalInFleet;
 
-  bool has_service = !in_fleet || !service.name.empty();
+  const bool has_service = !in_fleet || !service.name.empty();
+  const bool runs_guest = has_service && !config.is_keeper();
   Key name = file.required_if(!in_fleet, "service.name");
   name.must(!in_fleet || !name.present(), "be left out in a fleet, where its file names a service");
   name.name(service.name, kMaxNameBytes);
   file.required_if(has_service, "service.address").address(service.address);
-  file.required_if(has_service, "service.interface").text(service.interface, IFNAMSIZ - 1);
+  file.required_if(runs_guest, "service.interface").text(service.interface, IFNAMSIZ - 1);
+  if (Key keeper = file.optional("service.keeper"); keeper.present())
+    keeper.address(service.keeper.emplace());
   file.optional("service.gateway").address(service.gateway);
   file.optional("service.routes").routes(service.routes);
   file.optional("service.mode").choice(service.mode, {"lockstep", "periodic", "solo"});
@@ -64,7 +68,12 @@ void read_keys(Document& file, Config& config) {
   file.optional("service.max_frames_per_s").number(service.max_frames_per_s, 10'000, 100'000'000);
   file.optional("service.when_alone").choice(service.when_alone, {"serve", "pause"});
   file.optional("service.when_arbiter_lost").choice(service.when_arbiter_lost, {"serve", "pause"});
-  file.optional("service.when_overloaded").choice(service.when_overloaded, {"slow", "alone"});
+  std::string when_overloaded = "slow";
+  file.optional("service.when_overloaded").text(when_overloaded);
+  file.optional("service.when_overloaded")
+      .must(when_overloaded == "slow",
+            "be left out: no answer leaves that only one machine holds, so a server that outruns "
+            "its backup is always slowed");
 
   file.optional("outbound.allow").destinations(outbound.allow);
   file.optional("outbound.name_servers").addresses(outbound.name_servers);
@@ -91,7 +100,7 @@ void read_keys(Document& file, Config& config) {
   file.optional("arbiter.touch_ms").duration(arbiter.touch_interval, 50ms, 60'000ms);
   file.optional("arbiter.timeout_ms").duration(arbiter.timeout, 10ms, kLongestArbiterTimeout);
 
-  file.required_if(has_service, "guest.command").command(guest.command);
+  file.required_if(runs_guest, "guest.command").command(guest.command);
   file.optional("guest.environment").texts(guest.environment);
   file.optional("guest.user").text(guest.user);
   file.optional("guest.folder").path(guest.folder);
@@ -119,13 +128,17 @@ void read_keys(Document& file, Config& config) {
 
   file.optional("storage.mode").choice(storage.mode, {"none", "checkpoint", "log"});
   file.optional("storage.folder").path(storage.folder);
+  if (Key room = file.optional("storage.keeper_mib"); room.present())
+    room.number(storage.keeper_mib.emplace(), 1, kAllMemoryMib);
   file.optional("storage.key_file").path(storage.key_file);
   file.optional("storage.key_credential").name(storage.key_credential, kMaxNameBytes);
   file.optional("storage.key_command").command(storage.key_command);
   file.optional("storage.checkpoint_every_ms").duration(storage.checkpoint_every, 1ms, 60'000ms);
+  const Key wait_for_other_disk = file.optional("storage.wait_for_other_disk_ms");
+  wait_for_other_disk.must(!wait_for_other_disk.present(),
+                           "be left out: only `abreast restore-record --revive` goes on without a "
+                           "machine that may have later answers");
   file.optional("storage.log_unread_code").flag(storage.log_unread_code);
-  file.optional("storage.wait_for_other_disk_ms")
-      .duration(storage.wait_for_other_disk, 4000ms, 86'400'000ms);
 
   file.optional("timing.profile").choice(timing.profile, {"default", "fast"});
   if (timing.profile == TimingProfile::kFast) {
@@ -178,6 +191,14 @@ void check_service(Document& file, const Config& config) {
             "be false unless service.mode is \"lockstep\", since no other backup is sent input");
 }
 
+void check_keeper(Document& file, const Config& config) {
+  const Key keeper = file.optional("service.keeper");
+  keeper.must(config.is_keeper() || config.service.keeper != config.link.address,
+              "differ from link.address, since a keeper is a third machine");
+  keeper.must(!keeper.present() || config.service.mode != Mode::kSolo,
+              "be left out in solo mode, which has one machine");
+}
+
 void check_arbiter(Document& file, const Arbiter& arbiter) {
   Key endpoints = file.optional("arbiter.endpoints");
   endpoints.must(!arbiter.endpoints.empty(), "name at least one member of etcd");
@@ -217,7 +238,7 @@ void check_storage(Document& file, const Config& config) {
   }
   Key mode = file.optional("storage.mode");
   mode.must(mode.present() || sources == 0, "be given together with a storage key");
-  mode.must(!config.storage.is_on() || sources == 1,
+  mode.must(!config.storage.is_on() || config.is_keeper() || sources == 1,
             "be \"none\" unless storage.key_file, key_credential or key_command gives a key");
   mode.must(!config.storage.is_on() || config.service.mode != Mode::kSolo,
             "be \"none\" in solo mode, which takes no checkpoints");
@@ -288,10 +309,12 @@ Config parse_config(const Source& machine, const std::optional<Source>& service,
   read_keys(file, config);
   file.check_keys();
   check_service(file, config);
+  check_keeper(file, config);
   check_arbiter(file, config.arbiter);
   check_guest(file, config.guest);
   check_storage(file, config);
   check_timing(file, config);
+  if (config.is_keeper()) config.guest = {};  // so that a replica's file can be its pattern
   return config;
 }
 

@@ -31,8 +31,8 @@ inline constexpr size_t kLeastPathMtu = 626;  // leaves the 576 bytes that every
 
 using guest::Inject;
 using replica::Mode;
+enum class MachineRole { kReplica, kKeeper };
 enum class Reaction { kServe, kPause };
-enum class OverloadReaction { kSlow, kAlone };
 enum class Processor { kPortable, kNative };
 enum class StorageMode { kNone, kCheckpoint, kLog };
 enum class TimingProfile { kDefault, kFast };
@@ -43,6 +43,7 @@ struct Machine {
   std::string text;  // of that
   std::string name;
   std::string host;  // empty if it is not known
+  MachineRole role = MachineRole::kReplica;
   Path admin_socket;
   Duration spin = 200us;
   bool warm_spare = true;
@@ -69,6 +70,7 @@ struct Service {
   std::string name;
   wire::Ipv4Address address;
   std::string interface;
+  std::optional<SocketAddress> keeper;  // where it listens, if the third seat is no spare
   // Unset by default, since only the operator knows the clients' router. With one, each replica can
   // prove that it reaches the clients. That gain was not measured. Set it wherever there is a
   // router. journal/protected-means-a-takeover-would-work.md
@@ -107,10 +109,6 @@ struct Service {
   // healthy pair is safe without etcd, whose outages would become the service's. Neither was
   // measured. Turn it on where a rule demands that. journal/the-second-vote.md
   Reaction when_arbiter_lost = Reaction::kServe;
-  // To go alone lets a server that outruns its backup, its link or its tracking run at full speed.
-  // It is off because the state then has one copy for as long as the load lasts. Turn it on where a
-  // slow answer is worse than that risk. journal/load-never-costs-a-copy.md
-  OverloadReaction when_overloaded = OverloadReaction::kSlow;
 };
 
 // Empty by default, so that a server which has been broken into can dial nowhere. `allow` lets it
@@ -218,8 +216,7 @@ struct Checkpoint {
   bool verify = false;
 };
 
-// config/storage_key.h fetches the key. At most one of its three sources is set, and exactly one
-// unless the mode is kNone.
+// config/storage_key.h fetches the key. At most one of its three sources is set: see needs_key().
 struct Storage {
   // `checkpoint` makes every answer outlast a power cut. It is off in a file that names no key,
   // since card data may reach a disk only encrypted. `abreast init` makes a key, and turns it on.
@@ -231,6 +228,9 @@ struct Storage {
   // journal/the-input-log.md
   StorageMode mode = StorageMode::kNone;
   Path folder;  // by default `store`, in state_folder()
+  // The most that this machine keeps of others' commits, on that disk or else in memory. By default
+  // it is half of either, which leaves room for an etcd on the same machine.
+  std::optional<size_t> keeper_mib;
   Duration checkpoint_every = replica::kDefaultSaveBesideLogEvery;  // while the log is used
   // This gains the log's latency for a server that loads or makes code, as by dlopen or a JIT. It
   // is off, since that code may use RDRAND unseen: a replay may then need very many tries, and the
@@ -240,14 +240,11 @@ struct Storage {
   Path key_file;
   std::string key_credential;  // the name of one that systemd passes
   std::vector<std::string> key_command;
-  // After a power cut, a disk that counts serves once another machine of the record has been silent
-  // for this long. That gains a return with no operator when a machine never comes back. It is off,
-  // so the wait has no end, since the silent machine may have answers that this disk lacks. Set it
-  // only where an outage is worse than losing those.
-  // journal/bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md
-  Duration wait_for_other_disk = replica::kDefaultWaitForOtherDisk;
 
   bool is_on() const { return mode != StorageMode::kNone; }
+  bool names_key() const {
+    return !key_file.empty() || !key_credential.empty() || !key_command.empty();
+  }
 };
 
 struct Timing {
@@ -292,6 +289,9 @@ struct Config {
   guest::LimitSettings limits = guest::kUsualLimits;  // their keys are in guest/limits.h
 
   bool in_fleet() const { return !fleet.name.empty(); }
+  bool is_keeper() const { return machine.role == MachineRole::kKeeper; }
+  // A replica seals what it sends to a keeper, with storage or without. A keeper can't open that.
+  bool needs_key() const { return !is_keeper() && service.mode != Mode::kSolo; }
 };
 
 // The text of a file, and where it is.

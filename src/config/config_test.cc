@@ -68,6 +68,25 @@ TEST(Config, ResolvesPathsAndFillsInDefaults) {
   EXPECT_TRUE(config.debug.capture.empty());
 }
 
+TEST(Config, AKeeperNeedsNoServerNoInterfaceAndNoKey) {
+  std::string text = changed("[service]", "role = 'keeper'\n[service]");
+  text.erase(text.find("interface"), text.find("[link]") - text.find("interface"));
+  text.replace(text.find("[guest]"), std::string::npos, "[storage]\nmode = 'checkpoint'\n");
+  const Config config = parse_config({text + "keeper_mib = 100", "/etc/k.toml"});
+  EXPECT_TRUE(config.is_keeper() && config.storage.is_on() && !config.needs_key());
+  EXPECT_EQ(config.storage.keeper_mib, 100U);
+  EXPECT_THAT(mistake_in(text.replace(text.find("'keeper'"), 8, "'replica'")),
+              testing::HasSubstr("service.interface"));
+}
+
+TEST(Config, AReplicaIsNotItsOwnKeeper) {
+  const Config config =
+      parse_config({changed("[service]", "[service]\nkeeper = '198.18.2.1:7400'"), "/etc/a.toml"});
+  EXPECT_EQ(config.service.keeper, SocketAddress::parse("198.18.2.1:7400"));
+  EXPECT_THAT(mistake_in(changed("[service]", "[service]\nkeeper = '198.18.1.1:7400'")),
+              testing::HasSubstr("service.keeper must differ from link.address"));
+}
+
 TEST(Config, ReadsChoicesAndUnits) {
   Config config = parse_config({changed("[service]", "spin_us = 7\n[service]\nmode = 'solo'") +
                                     "inject = 'all'\n[checkpoint]\nperiod_ms = 25\nverify = true",

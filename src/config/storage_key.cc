@@ -128,7 +128,9 @@ StorageKey load_storage_key(const Storage& storage, Duration timeout) {
   const Path file =
       storage.key_credential.empty() ? storage.key_file : credential_file(storage.key_credential);
   if (file.empty()) {
-    throw Error("There is no storage key: set storage.key_file, key_credential or key_command.");
+    throw Error(
+        "There is no storage key: set storage.key_file, key_credential or key_command. A replica "
+        "needs one without storage too, to seal what a keeper holds.");
   }
   return parse_key(read_text_file(file, "the storage key"), file.string());
 }

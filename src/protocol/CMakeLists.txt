@@ -1,5 +1,5 @@
 # The folders that make up a replica. Every source in them is built, and every test is run.
-foreach(folder environment membership flow health egress link guards datapath durable deploy roles)
+foreach(folder environment membership seats flow health egress link guards datapath durable deploy roles)
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc)
   list(APPEND replica_sources ${sources})
 endforeach()
@@ -12,3 +12,16 @@ abreast_library(replica SOURCES ${replica_sources}
 set_source_files_properties(link/own_versions.cc PROPERTIES
   COMPILE_DEFINITIONS ABREAST_VERSION="${PROJECT_VERSION}")
 abreast_test(replica_test SOURCES ${replica_tests} USES scripted rapidcheck SHARDS 2)
+
+# A patch of tests/planted whose header has a line `Test: NAME` must make that test fail.
+file(GLOB patches CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/planted/*.patch)
+foreach(patch ${patches})
+  file(READ ${patch} text)
+  if(text MATCHES "\nTest: ([^\n]+)\n")
+    get_filename_component(bug ${patch} NAME_WE)
+    add_test(NAME replica_catches_${bug} COMMAND ${PROJECT_SOURCE_DIR}/tools/plant ${bug}
+      $<TARGET_FILE:replica_test> --gtest_filter=${CMAKE_MATCH_1})
+    set_tests_properties(replica_catches_${bug} PROPERTIES
+      LABELS planted REQUIRED_FILES ${patch} PASS_REGULAR_EXPRESSION "1 FAILED TEST")
+  endif()
+endforeach()

@@ -245,3 +245,26 @@ tests:
         exp_samples:
           - {labels: '{alertname="AbreastNotAccepting",service="s"}', value: 1}
       - {expr: *firing, eval_time: 4m}
+
+  - name: a third seat is away, one is full, and an operator lets a machine serve alone
+    interval: 1m
+    input_series:
+      - {series: 'abreast_other_seats{service="away",instance="b"}', values: 2 1x9}
+      - {series: 'abreast_role{service="away",instance="b",role="backup"}', values: 1x10}
+      - {series: 'abreast_other_seats{service="calm",instance="d"}', values: 2x3 1 2x5}
+      - {series: 'abreast_role{service="calm",instance="d",role="backup"}', values: 1x10}
+      - {series: 'abreast_keeping{service="failing",state="failing"}', values: 0 1x9}
+      - {series: 'abreast_kept_bytes{service="full"}', values: 0 91x9}
+      - {series: 'abreast_kept_limit_bytes{service="full"}', values: 100x10}
+      - {series: 'abreast_kept_bytes{service="calm"}', values: 90x10}
+      - {series: 'abreast_kept_limit_bytes{service="calm"}', values: 100x10}
+      - {series: 'abreast_serves_alone{service="alone"}', values: 0 1x9}
+      - {series: 'abreast_serving{service="alone"}', values: 0 1x9}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m45s
+        exp_samples:
+          - {labels: '{alertname="AbreastSeatAway",service="away"}', value: 1}
+          - {labels: '{alertname="AbreastKeeperFailing",service="failing"}', value: 1}
+          - {labels: '{alertname="AbreastKeeperFailing",service="full"}', value: 1}
+          - {labels: '{alertname="AbreastServingAlone",service="alone"}', value: 1}

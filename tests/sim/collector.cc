@@ -4,7 +4,6 @@
 #include "sim/host.h"
 #include "sim/network.h"
 #include "sim/oracle.h"
-#include "sim/pair_rule.h"
 
 namespace abreast::sim {
 
@@ -22,22 +21,20 @@ void Collector::on_made(const Host& host, const Advice& advice) {
 bool Collector::on_frame(const Host& sender, const wire::Frame& frame) {
   std::optional<wire::Segment> datagram = wire::parse_datagram(frame.payload, false);
   if (!datagram) return false;
-  const Oracle& oracle = *world_.oracle;
+  Oracle& oracle = *world_.oracle;
   const uint16_t request = Reader(datagram->payload).take<Advice>().value_or(Advice{}).request_id;
   world_.trace("{} releases: the datagram of request {}", sender.name(), request);
   world_.count("datagrams");
-  world_.pair_rule->on_segment(sender);
   world_.require(seen_.insert(request).second || oracle.has_revived(),
                  "P2: the datagram of request {} left twice", request);
-  for (const Host* host : oracle.copies()) {
+  for (const Host* host : {oracle.primary(), oracle.backup()}) {
+    if (host == nullptr) continue;
     world_.require(has_sent(host->state(), datagram->payload),
                    "P1: a datagram left that {} has not made", host->name());
   }
-  for (const auto& host : world_.hosts) {
-    if (oracle.record().disk_of(host->name()) == nullptr || !host->disk().is_intact()) continue;
-    world_.require(has_sent(host->disk().synced_image(), datagram->payload),
-                   "P7: a datagram left that {}'s disk does not have", host->name());
-  }
+  oracle.holders().check(datagram->destination_port, [&](const GuestMemory& image) {
+    return has_sent(&image, datagram->payload);
+  });
   if (flowing_since_ == kNever || flowing_since_ < oracle.disturbed_at())
     flowing_since_ = world_.now();
 

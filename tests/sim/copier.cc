@@ -13,15 +13,15 @@ Copier::Copier(World& world, Guest& guest, Tracker& tracker, Role role, uint64_t
   start(role, epoch, false);
 }
 
-Copier::Copier(World& world, Guest& guest, Tracker& tracker, store::Store& store,
-               store::Journal& journal)
+Copier::Copier(World& world, Guest& guest, Tracker& tracker, store::Journals& journals,
+               const std::optional<store::LoadPlan>& plan)
     : world_(world),
       guest_(guest),
       tracker_(tracker),
       link_(world, guest, {}),
       step_at_(world.now()) {
   world.require(guest.parked(), "contract: a checkpoint was loaded into a running guest");
-  loader_.emplace(checkpoint::ImageEndpoint::Setup{tracker, no_link_, *this, 0}, store, journal);
+  loader_.emplace(checkpoint::ImageEndpoint::Setup{tracker, no_link_, *this, 0}, journals, plan);
 }
 
 void Copier::switch_over(uint64_t epoch) {

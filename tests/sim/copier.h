@@ -22,9 +22,9 @@ class Copier final : checkpoint::WorkerPool, checkpoint::ProofChecker {
 
   Copier(World& world, Guest& guest, Tracker& tracker, Role role, uint64_t epoch,
          std::function<void(Parcel)> send);
-  // It loads the guest from the store.
-  Copier(World& world, Guest& guest, Tracker& tracker, store::Store& store,
-         store::Journal& journal);
+  // It loads the guest.
+  Copier(World& world, Guest& guest, Tracker& tracker, store::Journals& journals,
+         const std::optional<store::LoadPlan>& plan);
 
   bool has_link() const { return has_link_; }
   bool loads() const { return loader_.has_value(); }

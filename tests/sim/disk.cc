@@ -6,15 +6,6 @@
 
 namespace abreast::sim {
 
-constexpr store::Key kKey{1, 2, 3};
-// In proportion to these images, so that most runs compact several times.
-constexpr store::Tuning kTuning{.segment_bytes = 64 << 10,
-                                .frame_bytes = 8 << 10,
-                                .max_queued_bytes = 32 << 10,
-                                .max_unsynced_bytes = 32 << 10,
-                                .slack_bytes = 32 << 10,
-                                .base_bytes_per_second = 4 << 20,
-                                .retry_after = 100ms};
 constexpr Duration kSlowSync = 300ms;
 constexpr Duration kLongestAppend = 200us;
 constexpr Duration kCopyEvery = 700ms;
@@ -33,7 +24,6 @@ void Disk::start() {
                  [this] { alarm_.ring_by(std::max(world_.now(), busy_until_)); });
   status_ = {};
   changes_ = 0;
-  described_.reset();
   busy_until_ = {};
 }
 
@@ -44,17 +34,8 @@ void Disk::open(uint64_t lineage, const std::vector<uint64_t>& ended) {
   status_.found.reset();
 }
 
-void Disk::describe(const store::Manifest& manifest) {
-  described_ = manifest.mark.position;
-  store_->describe(manifest);
-}
-
-void Disk::note_image(const GuestMemory& image) {
-  if (!is_running_) return;
-  world_.require(described_.has_value(),
-                 "contract: {} stores a checkpoint that it has not described", host_.name());
-  contents_.later.push_back({std::exchange(described_, std::nullopt).value_or(store::Position{}),
-                             std::make_shared<GuestMemory>(image)});
+void Disk::note_image(const store::Position& position, std::shared_ptr<const GuestMemory> image) {
+  contents_.later.push_back({position, std::move(image)});
 }
 
 void Disk::check_loaded(Bytes live) {
@@ -115,7 +96,11 @@ void Disk::note_synced(const store::Position& position) {
   later.erase(later.begin(), synced.base());
   is_intact_ = true;
   if (world_.random.percent(kAuditedPercent)) audit();
-  if (world_.now() < next_copy_at_) return;
+  copy_now_and_then();
+}
+
+void Disk::copy_now_and_then() {
+  if (world_.now() < next_copy_at_ || !world_.scenario.settings.stores) return;
   next_copy_at_ = world_.now() + kCopyEvery;
   copies_.push_back(contents_);
 }
@@ -137,7 +122,8 @@ void Disk::audit() {
 
 void Disk::lose_power() {
   contents_.ring.lose_power([&](uint64_t limit) { return world_.random.below(limit); });
-  contents_.files.lose_power([&](uint64_t limit) { return world_.random.below(limit); });
+  for (store::MemoryDisk* disk : {&contents_.files, &contents_.kept.promise, &contents_.kept.log})
+    disk->lose_power([&](uint64_t limit) { return world_.random.below(limit); });
 }
 
 void Disk::wipe() {
@@ -160,9 +146,12 @@ void Disk::roll_back(const store::Position& posted) {
 
 void Disk::set_trouble(int change, bool is_full) {
   troubles_.at(is_full ? 1 : 0) += change;
-  contents_.files.fails = troubles_[0] > 0;
   contents_.ring.fails = troubles_[0] > 0;
-  contents_.files.capacity_bytes = troubles_[1] > 0 ? contents_.files.used_bytes() : UINT64_MAX;
+  if (!world_.scenario.settings.stores) return;
+  for (store::MemoryDisk* disk : {&contents_.files, &contents_.kept.promise, &contents_.kept.log}) {
+    disk->fails = troubles_[0] > 0;
+    disk->capacity_bytes = troubles_[1] > 0 ? disk->used_bytes() : UINT64_MAX;
+  }
 }
 
 void Disk::create(const std::string& name, Bytes contents) {

@@ -13,8 +13,29 @@
 
 namespace abreast::sim {
 
+// What a machine has as a keeper: see Keeping. Without storage it is the process's.
+struct KeptFiles {
+  store::MemoryDisk promise;
+  store::MemoryDisk log;
+  // What those have synced.
+  store::Term promised;
+  store::Holding holding;
+  std::shared_ptr<const GuestMemory> image;
+  std::map<store::Position, std::shared_ptr<const GuestMemory>> sent;  // that it may yet sync
+};
+
 class Disk final : store::Disk {
  public:
+  static constexpr store::Key kKey{1, 2, 3};
+  // In proportion to these images, so that most runs compact several times.
+  static constexpr store::Tuning kTuning{.segment_bytes = 64 << 10,
+                                         .frame_bytes = 8 << 10,
+                                         .max_queued_bytes = 32 << 10,
+                                         .max_unsynced_bytes = 32 << 10,
+                                         .slack_bytes = 32 << 10,
+                                         .base_bytes_per_second = 4 << 20,
+                                         .retry_after = 100ms};
+
   Disk(World& world, Host& host);
 
   // A process starts, or has ended. What the last had queued is gone.
@@ -22,13 +43,18 @@ class Disk final : store::Disk {
   void stop() { is_running_ = false; }
   store::Store& store() { return *store_; }
   LogDisk& log() { return log_; }
+  const LogDisk& log() const { return log_; }
   Duration time_for_sync();
   // As of the last step that has taken its time.
   const store::Status& status() const { return status_; }
   void open(uint64_t lineage, const std::vector<uint64_t>& ended);
-  void describe(const store::Manifest& manifest);
-  // That of the checkpoint which was last described.
-  void note_image(const GuestMemory& image);
+  // The store is about to be given that checkpoint.
+  void note_image(const store::Position& position, std::shared_ptr<const GuestMemory> image);
+  KeptFiles& kept() { return contents_.kept; }
+  const store::MemoryDisk& files() const { return contents_.files; }
+  uint64_t lineage() const { return lineage_; }
+  // For roll_back().
+  void copy_now_and_then();
   void check_loaded(Bytes live);
 
   // What it would bring back after a loss of power. Null if it has no checkpoint.
@@ -56,6 +82,7 @@ class Disk final : store::Disk {
   struct Contents {
     store::MemoryDisk files;
     store::MemoryRingDisk ring;
+    KeptFiles kept;
     std::shared_ptr<const GuestMemory> synced;
     store::Position synced_at;
     std::deque<Checkpoint> later;  // that may have been written
@@ -94,7 +121,6 @@ class Disk final : store::Disk {
   store::Status status_;
   uint64_t changes_ = 0;
   uint64_t lineage_ = 0;
-  std::optional<store::Position> described_;
   Time busy_until_{};
   bool has_synced_ = false;  // in this step
   bool has_appended_ = false;

@@ -19,7 +19,6 @@ static const auto& names_of(Faults::Kind /*any*/) { return kKindNames; }
 
 constexpr Duration kWaitForStep = 700ms;
 constexpr Duration kMostSetAsideForAFault = 12s;
-constexpr Duration kStandbyIsWatchedFor = 5s;
 // On what the arbiter has lost. A write that got no answer is given up only after 2 s.
 constexpr Duration kReplicasAgreeWithin = 3s;
 constexpr uint64_t kLooksPerClockStep = 200;
@@ -90,6 +89,7 @@ void Faults::advance() {
   if (recovered && world_.now() >= arbiter_fails_until_) switchover_is_caught_ = false;
   if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
   if (world_.pair_rule->awaits_spare()) return;
+  if (world_.scenario.only_faulty && struck_ == 0 && !was_protected_) return;
   if (single_ && recovered) operator_comes_at_ = kNever;  // or the next fault would get help too
   if (!single_ || struck_ == 0 || recovered) aim_ = choose_aim();
 }
@@ -120,7 +120,7 @@ Faults::Aim Faults::draw_aim() {
     const Step last = single_ ? Step::kSynced : Step::kRecoveryWritten;
     return {between(Step::kAppended, last), false, is_blacked_out_ ? latest + 5s : latest};
   }
-  if (world_.hosts.size() > 2 && random_.percent(40))
+  if (world_.scenario.feeds_spare() && random_.percent(40))
     return {between(Step::kFeedOffered, Step::kCopyAdvanced), false, latest};
   if (between_switchovers_ != 0s && random_.percent(50)) {
     return {between(Step::kSwitchoverAsked, Step::kRelayed), false, latest};
@@ -163,7 +163,8 @@ void Faults::strike(const std::string& moment) {
     last->second = world_.now() + length;
   }
   world_.true_causes.insert(last_causes_.begin(), last_causes_.end());
-  const bool for_all = kind == Kind::kCutArbiter && choose("for_all", random_.percent(50));
+  const bool for_all = kind == Kind::kCutArbiter &&
+                       choose("for_all", random_.percent(50) && !world_.scenario.only_faulty);
   world_.pair_rule->on_fault(is_of_one_machine(kind) && !for_all ? &victim : nullptr);
   inflict(kind, victim, length, for_all || kind != Kind::kCutArbiter);
   // At once, because what a fault sets off may be over in a millisecond.
@@ -192,6 +193,12 @@ bool Faults::is_of_one_machine(Kind kind) {
 }
 
 Faults::Kind Faults::choose_kind() {
+  Kind kind = draw_kind();
+  while (world_.scenario.only_faulty && !is_of_one_machine(kind)) kind = draw_kind();
+  return kind;
+}
+
+Faults::Kind Faults::draw_kind() {
   if (world_.scenario.settings.stores && random_.percent(35)) {
     return random_.one_of({Kind::kSlowDisk, Kind::kBreakDisk, Kind::kWipeDisk, Kind::kRollBackDisk,
                            Kind::kBlackout, Kind::kBlackout, Kind::kBlackout});
@@ -203,11 +210,12 @@ Faults::Kind Faults::choose_kind() {
 }
 
 Host& Faults::choose_victim() {
+  if (world_.scenario.only_faulty) return *world_.hosts.at(*world_.scenario.only_faulty);
   Host* primary = world_.oracle->primary();
   Host* backup = world_.oracle->partner();
-  bool spare_primary = backup == nullptr && (single_ || random_.percent(40));
+  const bool spare_primary = single_ ? !was_protected_ : backup == nullptr && random_.percent(40);
   if (primary != nullptr && !spare_primary && random_.percent(55)) return *primary;
-  if (backup != nullptr && random_.percent(85)) return *backup;
+  if (backup != nullptr && random_.percent(70)) return *backup;
   for (;;) {
     Host& host = *world_.hosts[random_.below(world_.hosts.size())];
     if (&host != primary) return host;
@@ -327,9 +335,7 @@ void Faults::inflict(Kind kind, Host& victim, Duration length, bool for_all) {
 // These do harm only together with a second fault, so they mostly bring that along.
 void Faults::lose_history(Kind kind, Host& victim, Duration length) {
   constexpr Duration kPairPartsWithin = 400ms;
-  const Duration down = kind == Kind::kMemberForgets     ? Arbiter::kForgettingTakes
-                        : kind == Kind::kRestoreSnapshot ? Arbiter::kRestoringTakes
-                                                         : 0s;
+  const Duration down = kind == Kind::kSplitArbiter ? 0s : Arbiter::kRestoringTakes;
   if (kind == Kind::kSplitArbiter) {
     world_.arbiter->split(victim, kPairPartsWithin + length);
     heal_after(choose("cut_after", random_.up_to(length)),
@@ -340,7 +346,7 @@ void Faults::lose_history(Kind kind, Host& victim, Duration length) {
     if (way == 0) victim.pause(away, true);
     if (way >= 2) raise_for(world_.arbiter_cuts.at(victim.index()), kPairPartsWithin);
     if (way >= 2) cut_links(victim, true, true, way == 2 ? kPairPartsWithin : away);
-    // The member that remembers is cut off together with the others.
+    // Those who know better are cut off from it, and from the arbiter.
     heal_after(kPairPartsWithin, [=, this, &victim, name = name_in(struck_, "is_heard")] {
       if (kind != Kind::kMemberForgets || world_.script.choose(name, random_.percent(30))) return;
       cut_links(victim, true, true, down + length);
@@ -348,11 +354,7 @@ void Faults::lose_history(Kind kind, Host& victim, Duration length) {
         if (other != victim.index()) raise_for(world_.arbiter_cuts.at(other), down + length);
       }
     });
-    const bool is_reverted = kind == Kind::kRestoreSnapshot && choose("is_reverted", false);
-    heal_after(kPairPartsWithin, [=, this] {
-      if (kind == Kind::kMemberForgets) return world_.arbiter->forget(length);
-      is_reverted ? world_.arbiter->revert_members() : world_.arbiter->restore_snapshot();
-    });
+    heal_after(kPairPartsWithin, [this] { world_.arbiter->restore_snapshot(); });
   }
   const Duration over = kPairPartsWithin + down + length;
   operator_comes_at_ =
@@ -376,9 +378,11 @@ void Faults::strike_disk(Kind kind, Host& victim, Duration length) {
 }
 
 void Faults::spoil_disk(Kind kind, Host& victim) {
-  if (kind == Kind::kWipeDisk) victim.disk().wipe();
-  if (kind == Kind::kRollBackDisk)
-    victim.disk().roll_back(world_.arbiter->position_posted_by(victim));
+  Holders& holders = world_.oracle->holders();
+  if (kind == Kind::kWipeDisk && holders.may_spoil_disk(victim, false)) victim.wipe_disk();
+  if (kind != Kind::kRollBackDisk || !holders.may_spoil_disk(victim, true)) return;
+  holders.before_loss(victim);
+  victim.disk().roll_back(world_.arbiter->position_posted_by(victim));
 }
 
 // The arbiter's members lose power too, but nothing that they have confirmed.
@@ -386,8 +390,7 @@ void Faults::black_out(Host& victim, Duration length) {
   const size_t disks = world_.oracle->record().disks.size();
   const Kind spoilage = choose("spoilage", random_.one_of({Kind::kBlackout, Kind::kBlackout,
                                                            Kind::kWipeDisk, Kind::kRollBackDisk}));
-  // A service that has yet to save anything has said nothing, and takes an operator to start again.
-  const bool strikes = disks > 0 || !single_;
+  const bool strikes = !single_ || world_.oracle->has_begun();
   is_blacked_out_ |= strikes;
   for (const auto& host : world_.hosts) {
     const std::string name = "off." + host->name();
@@ -406,6 +409,7 @@ void Faults::black_out(Host& victim, Duration length) {
     if (host.get() != &victim && world_.oracle->record().disk_of(host->name()) != nullptr)
       known = std::max(known, host->disk().synced_at());
   }
+  world_.oracle->holders().before_loss(victim);
   victim.disk().roll_back(known);
 }
 
@@ -438,20 +442,10 @@ void Faults::follow_note(Host& host) {
                  "note: {} asks to be restarted, and is of the latest pair", host.name());
 }
 
-// Bug 250: a standby that has seen the arbiter lose the record never rejoins by itself.
-// Wherever its primary can overtake it, by going alone or with a spare, it is left to rule 21.
-bool Faults::only_a_restart_ends_the_pause() const {
-  const Host* primary = world_.oracle->primary();
-  return world_.scenario.settings.pause_when_alone && world_.hosts.size() == 2 && left_ == 0 &&
-         unhealed_ == 0 && world_.oracle->standby() != nullptr && primary != nullptr &&
-         !primary->status().record_lost &&
-         world_.now() > world_.oracle->record_changed_at() + kStandbyIsWatchedFor &&
-         world_.scenario.operator_restarts_standby;
-}
-
 // The operator does as the notes say. Where that is not enough, it knows which replica has the
 // latest state, and runs `restore-record --revive` there.
 void Faults::play_operator() {
+  if (world_.scenario.only_faulty) return;
   // Without a confirmation, the command must be harmless wherever and whenever it is run.
   if (!single_ && !world_.scenario.needs_no_revival && random_.percent(3)) {
     world_.hosts[random_.below(world_.hosts.size())]->restore_record(false);
@@ -460,14 +454,14 @@ void Faults::play_operator() {
   operator_comes_at_ = world_.now() + 200ms;
   for (const auto& each : world_.hosts) follow_note(*each);
   Host* host = world_.oracle->primary();
-  if (host == nullptr) host = world_.oracle->partner();
+  if (host == nullptr) host = world_.oracle->backup();
   if (host == nullptr && !world_.scenario.settings.stores) return;
-  if (host != nullptr) host->restore_record(true);
+  if (host != nullptr && host->status().record_lost) host->restore_record(true);
   // One that was left behind can't tell that it was, and keeps its state until it is restarted.
   for (const auto& other : world_.hosts) {
     bool asks_for_help = other->status().record_lost;
     if (!asks_for_help || other.get() == host) continue;
-    if (other.get() == world_.oracle->partner() && !only_a_restart_ends_the_pause()) continue;
+    if (other.get() == world_.oracle->partner()) continue;
     world_.count("replicas restarted by the operator");
     other->crash(true);
     other->start();

@@ -85,6 +85,7 @@ class Faults {
   void strike(const std::string& moment);
   static std::set<replica::Cause> true_causes_of(Kind kind);
   static bool is_of_one_machine(Kind kind);
+  Kind draw_kind();
   Kind choose_kind();
   Host& choose_victim();
   void inflict(Kind kind, Host& victim, Duration length, bool for_all);
@@ -96,7 +97,6 @@ class Faults {
   void spoil_disk(Kind kind, Host& victim);
   void black_out(Host& victim, Duration length);
   void follow_note(Host& host);
-  bool only_a_restart_ends_the_pause() const;
   void play_operator();
 
   World& world_;

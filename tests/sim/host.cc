@@ -26,6 +26,9 @@ Host::Host(World& world, size_t index)
       may_start_empty_(index == 0) {
   settings_.name = settings_.link_address = std::string(1, static_cast<char>('a' + index));
   settings_.mac = {2, 0, 0, 0, 0, static_cast<uint8_t>(index)};
+  settings_.runs_guest = index < world.scenario.machines;
+  if (world.scenario.has_keeper && settings_.runs_guest)
+    settings_.seat_addresses = {std::string(1, static_cast<char>('a' + world.scenario.machines))};
 }
 
 bool Host::is(const replica::Member& member) const {
@@ -34,13 +37,17 @@ bool Host::is(const replica::Member& member) const {
 
 bool Host::is_in(const replica::Record& record) const {
   return is(record.primary) || (record.backup && is(*record.backup)) ||
-         (record.standby && is(record.standby->member));
+         (record.standby && is(record.standby.value()));
 }
 
 const GuestMemory* Host::state() const {
   if (!running() || !process_->has_state || (process_->guest_killed && !process_->has_heir))
     return nullptr;
   return &memory();
+}
+
+const GuestMemory* Host::believed_state() const {
+  return running() && process_->has_state ? &memory() : nullptr;
 }
 
 const GuestMemory& Host::memory() const {
@@ -74,6 +81,7 @@ void Host::start() {
   guest_paused_until_ = {};
   process_ = std::make_shared<Process>();
   if (settings_.stores) disk_.start();
+  keeping_.start();
   process_->node.emplace(*this, settings_, clock());
   wake_by(world_.now());
 }
@@ -86,16 +94,24 @@ void Host::set_wall_clock() {
 }
 
 void Host::crash(bool closes_connections) {
+  if (!settings_.stores && running()) world_.oracle->holders().before_loss(*this);
   world_.twin_mended_at.at(index_) = {};  // its next process has yet to meet a request
   if (!closes_connections) disk_.lose_power();
   if (!running()) return;
   process_->dead = true;
   disk_.stop();
+  keeping_.stop();
   for (const std::shared_ptr<Link>& link : {process_->link, process_->feed_link}) {
     if (!link) continue;
     if (!closes_connections || world_.random.percent(50)) link->lose_in_flight(index_);
     if (closes_connections) link->close(index_);
   }
+}
+
+void Host::wipe_disk() {
+  if (settings_.stores) world_.oracle->holders().before_loss(*this);
+  kept_record_.clear();
+  disk_.wipe();
 }
 
 void Host::pause(Duration length, bool with_guest) {
@@ -113,7 +129,9 @@ bool Host::start_guest_on_files() {
 }
 
 void Host::kill_guest(replica::Death death) {
-  if (!running() || std::exchange(process_->guest_killed, true)) return;
+  if (!running() || !runs_guest() || process_->guest_killed) return;
+  if (!settings_.stores) world_.oracle->holders().before_loss(*this);
+  process_->guest_killed = true;
   // The news takes a moment, during which the replica goes on as if it had a guest.
   auto tell = [this, death, post = mailbox(), incarnation = process_->incarnation] {
     post([this, death, incarnation] {
@@ -125,7 +143,7 @@ void Host::kill_guest(replica::Death death) {
 }
 
 void Host::hang_guest_until(Time time) {
-  if (!running() || !process_->guest->has_started()) return;
+  if (!running() || !runs_guest() || !process_->guest->has_started()) return;
   process_->guest->hang_until(time);
   watch_guest();
   // A backup's image thread finds such a guest stopped.
@@ -165,7 +183,7 @@ void Host::stop() {
 }
 
 void Host::deliver(Buffer frame) {
-  if (!running() || process_->frames.size() >= kMaxUnreadFrames) return;
+  if (!running() || !runs_guest() || process_->frames.size() >= kMaxUnreadFrames) return;
   if (!process_->hears_shared_mac && is_for_shared_mac(frame)) return;
   process_->frames.emplace_back(std::move(frame), clock());
   wake_by(world_.now() + world_.random.up_to(kLongestWakeUp));
@@ -219,7 +237,10 @@ void Host::go_round() {
   run_feeder();
   read_frames();
   if (!running()) return;
-  if (node.may_end()) return fail("Stopped.");
+  if (node.may_end()) {
+    world_.oracle->before_stopping(*this);
+    return fail("Stopped.");
+  }
   Time next = when_clock_shows(node.advance());
   if (running()) watch_deploy();
   if (process.is_overhearing && process.changed_role) notice_takeover();
@@ -251,7 +272,6 @@ void Host::read_frames() {
           process.has_state && !(world_.oracle->standby() == this && status().role == "joining"));
     }
     process.reads_frame = true;
-    world_.arbiter->note_heard(*this, frame, world_.now() - (clock() - arrived_at));
     node.on_frame(frame, false, clock() - arrived_at);
     process.forwarding = process.reads_frame = false;
   }
@@ -263,7 +283,8 @@ void Host::read_frames() {
 
 void Host::read_guest() {
   // Sometimes it is caught in the middle of a batch.
-  while (running() && !process_->guest->output().empty() && !world_.random.percent(3)) {
+  while (running() && runs_guest() && !process_->guest->output().empty() &&
+         !world_.random.percent(3)) {
     Buffer record = std::move(process_->guest->output().front());
     process_->guest->output().pop_front();
     process_->node->on_guest_record(record);
@@ -281,7 +302,7 @@ Time Host::next_due(Lane lane) const {
 }
 
 Time Host::next_work() const {
-  if (!process_->guest->output().empty()) return world_.now();
+  if (runs_guest() && !process_->guest->output().empty()) return world_.now();
   Time next = process_->copier && !copier_is_starved() ? process_->copier->next_step() : kNever;
   for (Lane lane : kLanes) next = std::min(next, next_due(lane));
   if (!process_->feeder) return next;
@@ -348,14 +369,14 @@ void Host::run_feeder() {
 }
 
 void Host::report(const checkpoint::ImageNews& news) {
+  if (news.failure && process_->copier->loads() && process_->plan) {
+    world_.count("loads from a keeper that failed");
+    return process_->node->on_link_down(*news.failure);
+  }
   // No fault here garbles a message, so a refusal is a mistake in the protocol.
   if (news.failure) return world_.require(false, "contract: {}'s peer: {}", name(), *news.failure);
   using replica::ImageEvent;
-  if (process_->copier->loads()) {
-    disk_.check_loaded(process_->tracker->image().live);
-    process_->has_state = true;
-    process_->term = world_.oracle->begin_term();
-  }
+  if (process_->copier->loads()) on_loaded();
   if (news.event == ImageEvent::kReadyToCut) world_.reached(Step::kReadyToCut, *this);
   if (news.event == ImageEvent::kCaptured) world_.reached(Step::kCaptured, *this);
   if (news.event == ImageEvent::kArrived) world_.reached(Step::kArrived, *this);

@@ -4,9 +4,11 @@
 #pragma once
 
 #include "protocol/roles/node.h"
+#include "protocol/seats/oath.h"
 #include "sim/copier.h"
 #include "sim/disk.h"
 #include "sim/feeder.h"
+#include "sim/keeping.h"
 
 namespace abreast::sim {
 
@@ -34,11 +36,27 @@ class Host final : public replica::Environment {
   }
   // It is paused, or its guest hangs.
   bool is_stopped() const {
-    return world_.now() < std::max(process_->paused_until, process_->guest->hung_until());
+    return world_.now() < process_->paused_until ||
+           (process_->guest && world_.now() < process_->guest->hung_until());
   }
   bool is_awake() const { return running() && process_->paused_until <= world_.now(); }
   Time paused_until() const { return process_->paused_until; }
   const std::string& kept_record_text() const { return kept_record_; }
+  // As far as its disk had come when it last spoke.
+  store::Position synced_floor() const {
+    return synced_oath_ ? synced_oath_->floor : store::Position{};
+  }
+  bool has_seat(const replica::Seat& seat) const {
+    return synced_oath_ && synced_oath_->seat_id == seat.id;
+  }
+  // What it has synced as a keeper, and whether its own disk or shadow fits another's tail.
+  const GuestMemory* kept_image() const { return keeping_.image().get(); }
+  const store::Holding& kept_holding() const { return keeping_.holding(); }
+  bool fits(const Host& keeper) const { return keeping_.fits(keeper.keeping_); }
+  Keeping& keeping() { return keeping_; }
+  const store::Journals* journals() const {
+    return process_->journals ? &*process_->journals : nullptr;
+  }
   Disk& disk() { return disk_; }
   const Disk& disk() const { return disk_; }
   uint64_t incarnation() const { return process_->incarnation; }
@@ -48,9 +66,11 @@ class Host final : public replica::Environment {
   // Whether this is that life of the replica.
   bool is(const replica::Member& member) const;
   bool is_in(const replica::Record& record) const;
-  bool guest_has_hung() const { return process_->guest->hung_until() != Time{}; }
+  bool guest_has_hung() const { return process_->guest && process_->guest->hung_until() != Time{}; }
   // The service's state as this replica would serve it, if it has any.
   const GuestMemory* state() const;
+  // Until it hears that its guest was killed, a backup still takes checkpoints into its shadow.
+  const GuestMemory* believed_state() const;
   // Its guest has had that state, though it may have died since.
   bool has_caught_up() const { return process_->has_state; }
   bool is_unchecked() const { return process_->is_unchecked; }
@@ -60,6 +80,7 @@ class Host final : public replica::Environment {
   // Faults. They may strike in the middle of any call from the node.
   void start();
   void crash(bool closes_connections);  // if not, it has lost power
+  void wipe_disk();                     // of a machine that is off
   void pause(Duration length, bool with_guest);
   void kill_guest(replica::Death death = replica::Death::kUnexplained);
   void hang_guest_until(Time time);
@@ -76,6 +97,7 @@ class Host final : public replica::Environment {
   }
   // SIGTERM. It starts again soon after it has ended.
   void stop();
+  bool runs_guest() const { return settings_.runs_guest; }
   bool is_spare() const { return running() && !process_->is_replica; }
   bool stopping() const { return running() && process_->stopping; }
   bool paused_for_switchover() const {
@@ -84,6 +106,8 @@ class Host final : public replica::Environment {
 
   void wake_by(Time time) { alarm_.ring_by(time); }
   void deliver(Buffer frame);
+  // Gives a way to hand the node an event, which does nothing once the process has ended.
+  std::function<void(Scheduler::Action)> mailbox();
 
   void start_guest() override;
   bool start_guest_on_files() override;
@@ -108,6 +132,7 @@ class Host final : public replica::Environment {
   }
   void dial(const std::string& address) override;
   void ask_machine(uint64_t id, const std::string& address) override;
+  void send_to_seat(const std::string& address, Bytes message) override;
   void hang_up() override;
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
   uint64_t control_acknowledged() override;
@@ -129,8 +154,8 @@ class Host final : public replica::Environment {
   void install_image() override;
   void keep_image_aside() override;
   size_t stale_image_bytes() override;
-  void discard_shadow() override {}  // each guest gets one that holds anything
-  void expect_warm_joiner(bool expects) override;
+  void discard_shadow() override;
+  void expect_warm_joiner(bool /*expects*/) override {}
   void reverse_image(uint64_t epoch) override;
   void start_feeding(uint64_t epoch) override;
   void pace_feed(checkpoint::FeedPace pace) override;
@@ -140,14 +165,16 @@ class Host final : public replica::Environment {
     disk_.open(lineage, ended);
   }
   const store::Status& store_status() override { return disk_.status(); }
-  void describe_checkpoint(const store::Manifest& manifest) override { disk_.describe(manifest); }
+  void describe_checkpoint(const store::Manifest& manifest) override {
+    keeping_.describe(manifest);
+  }
   void insist_on_store(bool insists) override { disk_.store().insist(insists); }
   store::Connections take_loaded_connections() override {
-    return disk_.store().take_loaded_connections();
+    return keeping_.real().take_loaded_connections();
   }
   void keep_saving_image() override;
   void save_image() override;
-  void load_image() override;
+  void load_image() override { start_loading(std::nullopt); }
   void rewind_image() override { process_->copier->rewind(); }
   bool log_input(const store::Stretch& stretch, Bytes entries,
                  const store::Position& checkpoint) override {
@@ -157,6 +184,29 @@ class Host final : public replica::Environment {
   std::optional<store::LoggedInput> take_logged_input(const store::Position& checkpoint) override {
     return disk_.log().take_found(checkpoint);
   }
+  void write_promise(const store::Promise& promise) override {
+    keeping_.real().write_promise(promise);
+  }
+  const store::KeeperStatus& keeper_status() override { return keeping_.status(); }
+  void discard_held(const store::Position& commit) override {
+    keeping_.real().discard_held(commit);
+  }
+  void pin_cleared(const store::Position& commit) override { keeping_.real().pin_cleared(commit); }
+  void pin_anchor(const store::Position& commit) override { keeping_.real().pin_anchor(commit); }
+  void start_keeping(const std::string& address, const store::Term& term) override {
+    keeping_.real().start_keeping(address, term);
+  }
+  void stop_keeping() override { keeping_.real().stop_keeping(); }
+  void grow_tail(bool grows) override { keeping_.real().grow_tail(grows); }
+  store::KeptStatus kept_status() override { return keeping_.real().kept_status(); }
+  bool shadow_fits(const store::Holding& tail) override {
+    return keeping_.real().shadow_fits(tail);
+  }
+  void survey_keeper(const std::string& address, const store::Holding& holding) override {
+    keeping_.real().survey_keeper(address, holding);
+  }
+  std::optional<store::Found> keeper_found() override { return keeping_.real().keeper_found(); }
+  void load_image_with(const store::LoadPlan& plan) override { start_loading(plan); }
   const replica::Release& guest_release() const override { return process_->release; }
   bool forget_release() override { return std::exchange(process_->release, {}).id != 0; }
   void prepare_next_guest(const replica::NextGuest& next) override;
@@ -195,11 +245,13 @@ class Host final : public replica::Environment {
     std::optional<replica::Node> node;
     std::optional<Guest> guest;
     std::optional<Tracker> tracker;  // made when first needed, and lasts as long as the guest
-    std::optional<store::Journal> journal;  // likewise, with storage
+    std::optional<store::Journals> journals;  // likewise
+    std::optional<store::LoadPlan> plan;      // of the last load, and what it should give
+    std::shared_ptr<const GuestMemory> planned_image;
+    std::unique_ptr<GuestMemory> left_shadow;
     std::optional<Copier> copier;
     std::optional<Feeder> feeder;
     std::shared_ptr<Link> feed_link;
-    bool expects_warm_joiner = false;
     bool is_fed = false;  // by way of `link`
     uint64_t incarnation = 0;
     uint64_t last_batch = 0;
@@ -225,6 +277,7 @@ class Host final : public replica::Environment {
     bool has_heir = false;
     std::unique_ptr<GuestMemory> before_trial;
 
+    std::array<Time, kMaxMachines> last_word_due{};
     std::shared_ptr<Link> link;
     bool link_down = false;
     bool control_has_ended = false;
@@ -274,6 +327,9 @@ class Host final : public replica::Environment {
   void work_later(replica::Work& work, Duration takes, std::function<replica::Work()> job);
   void note_trial();
   void watch_deploy();
+  void watch_oath();  // in host_seats.cc
+  void start_loading(const std::optional<store::LoadPlan>& plan);
+  void on_loaded();
   void end_copier();
   void start_copier(Copier::Role role, uint64_t epoch);
   Time next_due(Lane lane) const;
@@ -286,8 +342,6 @@ class Host final : public replica::Environment {
   void note_sent(const replica::Message& message);
   Term term() const { return follows() ? process_->link->backups_term : process_->term; }
   void send_parcel(Lane lane, Parcel parcel);
-  // Gives a way to hand the node an event, which does nothing once the process has ended.
-  std::function<void(Scheduler::Action)> mailbox();
   void connect_to(Host& other, uint64_t hang_ups);
   void take_call(const std::shared_ptr<Link>& link);
 
@@ -297,11 +351,14 @@ class Host final : public replica::Environment {
   Scheduler::Alarm& alarm_;
   Scheduler::Alarm& guest_alarm_;
   Disk disk_{world_, *this};
+  Keeping keeping_{world_, *this};
   Duration clock_offset_{};
   double clock_rate_ = 1;
   replica::WallClock wall_;
   bool may_start_empty_;
   std::string kept_record_;
+  std::optional<replica::Oath> synced_oath_;
+  std::string synced_oath_text_;
   std::set<uint64_t> kept_releases_;  // whose files it has
   replica::Secret last_secret_{};
   uint64_t last_random_ = 0;

@@ -14,7 +14,10 @@ void Host::start_guest() {
   world_.oracle->before_discarding_state(*this);
   end_feed();
   process_->copier.reset();
-  process_->journal.reset();
+  if (process_->journals) process_->journals->leave_shadow();
+  if (process_->tracker && !settings_.stores)
+    process_->left_shadow = process_->tracker->leave_shadow();
+  process_->journals.reset();
   process_->tracker.reset();
   process_->guest.emplace(world_, *this);
   process_->has_state = process_->is_unchecked = process_->guest_killed = false;
@@ -138,11 +141,7 @@ bool Host::answers(const Host& other) const {
 void Host::ask_machine(uint64_t id, const std::string& address) {
   Host& other = *world_.hosts.at(address.at(0) - 'a');
   auto answer = [this, id, post = mailbox()](const std::optional<std::string>& text) {
-    post([this, id, text] {
-      if (auto said = replica::decode_testimony(text.value_or("")))
-        world_.arbiter->note_told(*this, *said);
-      process_->node->on_testimony(id, text);
-    });
+    post([this, id, text] { process_->node->on_testimony(id, text); });
   };
   auto arrive = [this, &other, answer] {
     if (!other.answers(*this)) {
@@ -150,7 +149,7 @@ void Host::ask_machine(uint64_t id, const std::string& address) {
       return;
     }
     world_.scheduler.after(world_.scenario.link_delay,
-                           [answer, text = other.process_->node->on_question()] { answer(text); });
+                           [answer, text = other.process_->node->testimony()] { answer(text); });
   };
   act([this, arrive] { world_.scheduler.after(5 * world_.scenario.link_delay, arrive); });
 }
@@ -201,8 +200,6 @@ void Host::hang_up() {
   ++process.hang_ups;
   end_feed();
   end_copier();
-  if (process.tracker && !process.expects_warm_joiner && !settings_.stores)
-    process.tracker->stop_tracking();
   process.link_down = process.control_has_ended = process.is_fed = false;
   if (auto link = std::exchange(process.link, nullptr)) act([this, link] { link->close(index_); });
 }
@@ -263,7 +260,8 @@ void Host::note_sent(const replica::Message& message) {
              (std::holds_alternative<replica::Cut>(body) && message.checkpoint == 1)) {
     // What lacked room, a lease or a sync is sent again, but perhaps behind the next few batches'.
     bool joins = std::holds_alternative<replica::Cut>(body);
-    if (joins && (settings_.stores || process.full_at == world_.now() || !status().serving ||
+    const bool awaits_sync = joins && (settings_.stores || !status().keeper.empty());
+    if (joins && (awaits_sync || process.full_at == world_.now() || !status().serving ||
                   process.lease_regained_at >= process.cut_at)) {
       oracle.on_bytes_put_off();
     }
@@ -291,9 +289,14 @@ void Host::send_parcel(Lane lane, Parcel parcel) {
 Tracker& Host::tracker() {
   Process& process = *process_;
   if (process.tracker) return *process.tracker;
-  Tracker& made = process.tracker.emplace(world_, *process.guest);
-  if (settings_.stores) made.set_sink(&process.journal.emplace(disk_.store(), made.image().shadow));
+  Tracker& made = process.tracker.emplace(world_, *process.guest, std::move(process.left_shadow));
+  process.journals.emplace(keeping_.real(), made);
   return made;
+}
+
+void Host::discard_shadow() {
+  keeping_.real().forget_left_shadow();
+  process_->left_shadow.reset();
 }
 
 void Host::end_copier() {
@@ -354,7 +357,7 @@ void Host::prepare_cut() {
 void Host::capture_image(uint64_t checkpoint) {
   world_.require(process_->cut_told_of_backup, "contract: a guest was not told of its backup");
   process_->copier->capture(checkpoint);
-  disk_.note_image(process_->guest->memory());
+  keeping_.note_image(process_->guest->memory());
   world_.reached(Step::kCapturing, *this);
 }
 
@@ -376,7 +379,7 @@ void Host::set_twin_rests(bool rests) {
 
 void Host::install_image() {
   process_->copier->install();
-  disk_.note_image(process_->tracker->shadow());
+  keeping_.note_image(process_->tracker->shadow());
   process_->is_unchecked = !process_->has_state;
   process_->has_state = true;
   world_.reached(Step::kInstalling, *this);
@@ -384,16 +387,9 @@ void Host::install_image() {
 
 void Host::keep_image_aside() {
   process_->copier->keep_aside();
-  disk_.note_image(process_->tracker->shadow());
+  keeping_.note_image(process_->tracker->shadow());
   world_.count("checkpoints kept aside for the disk");
   world_.reached(Step::kInstalling, *this);
-}
-
-void Host::expect_warm_joiner(bool expects) {
-  Process& process = *process_;
-  process.expects_warm_joiner = expects;
-  if (!expects && process.tracker && !process.copier && !settings_.stores)
-    process.tracker->stop_tracking();
 }
 
 void Host::reverse_image(uint64_t epoch) {
@@ -448,28 +444,47 @@ void Host::keep_saving_image() {
 
 void Host::save_image() {
   process_->copier->save();
-  disk_.note_image(process_->guest->memory());
+  keeping_.note_image(process_->guest->memory());
   world_.reached(Step::kCapturing, *this);
 }
 
-void Host::load_image() {
+void Host::start_loading(const std::optional<store::LoadPlan>& plan) {
   end_copier();
   Tracker& made = tracker();
-  process_->copier.emplace(world_, *process_->guest, made, disk_.store(), *process_->journal);
+  process_->has_state = false;
+  process_->plan = plan;
+  process_->planned_image.reset();
+  process_->copier.emplace(world_, *process_->guest, made, *process_->journals, plan);
+  if (plan) {
+    Keeping& keeper =
+        world_.hosts.at(plan->tail_keeper.value_or(plan->base_keeper).at(0) - 'a')->keeping();
+    if (keeper.holding().last() == plan->holding.last()) process_->planned_image = keeper.image();
+  }
   world_.reached(Step::kLoading, *this);
+}
+
+void Host::on_loaded() {
+  Process& process = *process_;
+  const Bytes live = process.tracker->image().live;
+  if (!process.plan) disk_.check_loaded(live);
+  if (process.planned_image) {
+    world_.require(std::memcmp(live.data(), process.planned_image.get(), live.size()) == 0,
+                   "P8: {} loaded something else than the keeper's last commit", name());
+    constexpr std::array kBases{"disk", "shadow", "keeper's whole log"};
+    world_.count(fmt::format("loads from a {}{}",
+                             kBases.at(static_cast<size_t>(process.plan.value().base)),
+                             process.plan->tail_keeper ? " and a tail" : ""));
+  }
+  process.has_state = true;
+  process.term = world_.oracle->begin_term();
 }
 
 void Host::ask_arbiter(const replica::ArbiterRequest& request) {
   auto answer = [this, post = mailbox()](const replica::ArbiterReply& reply) {
-    post([this, reply] {
-      world_.arbiter->note_told(*this, reply);
-      process_->node->on_arbiter_reply(reply);
-    });
+    post([this, reply] { process_->node->on_arbiter_reply(reply); });
   };
-  act([this, request, answer] {
-    if (clock() > request.send_by) return answer({.id = request.id, .members = Arbiter::kMembers});
-    world_.arbiter->ask(*this, request, answer);
-  });
+  watch_oath();
+  act([this, request, answer] { world_.arbiter->ask(*this, request, answer); });
 }
 
 void Host::random_bytes(MutableBytes out) {

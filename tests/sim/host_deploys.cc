@@ -1,6 +1,7 @@
 // A simulated machine's replica::DeployPort.
 #include "sim/deploys.h"
 #include "sim/host.h"
+#include "sim/oracle.h"
 #include "sim/pair_rule.h"
 
 namespace abreast::sim {
@@ -19,8 +20,16 @@ void Host::prepare_next_guest(const replica::NextGuest& next) {
   process_->other_release = next.release;
   if (next.is_heir) process_->deploy_asked_at = world_.now();
   work_later(process_->preparation, 60ms, [this, next]() -> Work {
+    // A build that a primary without a backup has deployed is on no other machine. If that one is
+    // lost, an operator copies the files, as the runbook says.
+    const auto has_build = [&](const auto& host) {
+      return host->kept_releases_.contains(next.release.id);
+    };
+    const bool is_copied =
+        world_.oracle->primary() == nullptr && std::ranges::count_if(world_.hosts, has_build) == 1;
     const bool has_files =
-        next.is_heir || next.release.id == 0 || kept_releases_.contains(next.release.id) ||
+        next.is_heir || is_copied || next.release.id == 0 ||
+        kept_releases_.contains(next.release.id) ||
         (!next.source.empty() && world_.hosts.at(next.source[0] - 'a')->answers(*this));
     if (!has_files) return {Work::kFailed, "The other machine was silent."};
     kept_releases_.insert(next.release.id);

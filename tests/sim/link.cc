@@ -9,8 +9,16 @@ constexpr Duration kSlowDelay = 150ms;
 // TCP mends most losses at once, and the rest when its timer runs out.
 constexpr Duration kFastRepeat = 10ms;
 constexpr Duration kTimedRepeat = 200ms;
-// In proportion to what the few clients here need.
-constexpr int kBadCardsBytesPerSecond = 5000;
+
+Time arrival(World& world, size_t from, size_t to, Duration delay) {
+  if (world.slow_links > 0 && world.random.percent(20)) delay = kSlowDelay;
+  Time due = world.now() + world.random.between(delay / 4, delay);
+  if (const uint32_t loss = world.loss_percent.at(from) + world.loss_percent.at(to);
+      loss > 0 && world.random.percent(loss)) {
+    due += world.random.percent(loss / 4) ? kTimedRepeat : kFastRepeat;
+  }
+  return due;
+}
 
 Link::Link(World& world, size_t one, size_t other) : world_(world), ends_{one, other} {
   for (Duration& delay : delays_)
@@ -23,13 +31,7 @@ size_t Link::index(size_t to, Lane lane) const {
 
 void Link::send(size_t from, Lane lane, Parcel parcel) {
   size_t to = peer_of(from);
-  Duration delay = delays_[index(to, lane)];
-  if (world_.slow_links > 0 && world_.random.percent(20)) delay = kSlowDelay;
-  parcel.due = world_.now() + world_.random.between(delay / 4, delay);
-  if (const uint32_t loss = world_.loss_percent.at(from) + world_.loss_percent.at(to);
-      loss > 0 && world_.random.percent(loss)) {
-    parcel.due += world_.random.percent(loss / 4) ? kTimedRepeat : kFastRepeat;
-  }
+  parcel.due = arrival(world_, from, to, delays_[index(to, lane)]);
   Overload& overload = *world_.overload;
   for (size_t end : ends_) {
     if (!world_.scenario.link_has_own_network)

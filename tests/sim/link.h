@@ -11,6 +11,12 @@ namespace abreast::sim {
 enum class Lane { kControl, kStream, kImage };
 inline constexpr std::array kLanes = {Lane::kControl, Lane::kStream, Lane::kImage};
 
+// In proportion to what the few clients here need.
+inline constexpr int kBadCardsBytesPerSecond = 5000;
+
+// Of what one machine sends another now by TCP, if nothing is ahead of it.
+Time arrival(World& world, size_t from, size_t to, Duration delay);
+
 struct Parcel {
   Buffer bytes;
   size_t stream = 0;                                // of those that share the image's lane

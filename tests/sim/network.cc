@@ -92,7 +92,6 @@ void Network::switch_frame(const Buffer& frame) {
   auto arp = parsed.type == wire::kEtherTypeArp ? wire::parse_arp(parsed.payload) : std::nullopt;
   if (is_ping(frame)) return pass_ping(frame);
   if (arp && arp->sender == kServiceAddress) announced_mac_ = arp->sender_mac;
-  if (world_.arbiter->hides_revival() && is_eager_announcement(frame)) to_hosts_soon(frame);
   if (arp && !arp->is_reply &&
       (arp->sender == wire::Ipv4Address{} || arp->target == kProbedGateway))
     return pass_probe(frame, *arp);

@@ -8,15 +8,11 @@
 #include "sim/issuer.h"
 #include "sim/network.h"
 #include "sim/overload.h"
-#include "sim/pair_rule.h"
 
 namespace abreast::sim {
 
 constexpr Duration kArbiterLeaseLasts = 750ms;
-constexpr Duration kPairingLeaseLasts = 250ms;
 constexpr Duration kLongestLease = 600ms;
-// What two disks had cleared may leave for as long as a lease from before the strike lasts.
-constexpr Duration kOutputOfTwoDisksHasLeftAfter = kLongestLease + 20ms;
 constexpr uint32_t kLongestStreamBytes = 1 << 19;
 constexpr Duration kOldestFreshStamp = 20ms;
 // Each change of primary may cost the link's delay, so dozens of switchovers are allowed more.
@@ -85,26 +81,23 @@ Host* Oracle::holder(const replica::Member& member) const {
   return nullptr;
 }
 
-std::vector<Host*> Oracle::copies() const {
-  std::vector<Host*> hosts{primary(), partner()};
-  std::erase(hosts, nullptr);
-  return hosts;
-}
-
+// A founder that has yet to be protected may have the only state.
 bool Oracle::can_recover() const {
-  const auto has_disk = [&](const auto& host) {
-    return record_.disk_of(host->name()) != nullptr && host->disk().is_intact();
-  };
-  // One whose claim has been forgotten holds only its disk's state, and no operator here restores
-  // the record from disks.
-  return (primary() != nullptr && !primary()->is_spare()) ||
-         (partner() != nullptr && !backup_forgotten_) ||
-         (std::ranges::any_of(world_.hosts, has_disk) && world_.arbiter->has_latest_record());
+  const auto lives = [](const Host* host) { return host != nullptr && !host->is_spare(); };
+  // Until all three seats are taken, one that is lost leaves no majority.
+  const bool may_lose_one = was_protected_ || world_.scenario.weather != Weather::kOverlapping;
+  const bool has_majority = holders_.machines_robbed() <= (may_lose_one ? 1 : 0);
+  return lives(primary()) || (has_majority && (lives(backup()) || has_begun()));
 }
 
 bool Oracle::is_protected() const {
   auto says_so = [](const Host* host) { return host != nullptr && host->status().is_protected; };
-  return says_so(primary()) && says_so(backup());
+  // They take a moment to miss a seat.
+  const auto is_taken = [&](const replica::Seat& seat) {
+    const Host& host = *world_.hosts.at(seat.name.at(0) - 'a');
+    return host.running() && host.has_seat(seat);
+  };
+  return says_so(primary()) && says_so(backup()) && std::ranges::all_of(record_.seats, is_taken);
 }
 
 Duration Oracle::lead_of(Time stamp) const {
@@ -148,18 +141,14 @@ void Oracle::check_resets_have_left() {
   }
 }
 
-void Oracle::on_arbiter_write(const Host& host, const replica::Record& written,
-                              bool of_latest_record) {
+void Oracle::on_arbiter_write(const Host& host, bool of_latest_record) {
   wrote_at_.at(host.index()) = world_.now();
-  if (written.standby && host.is(written.primary))
-    wrote_as_pairing_primary_at_.at(host.index()) = world_.now();
   backup_knows_its_place_ |= of_latest_record && partner() == &host;
 }
 
 void Oracle::on_new_record(const replica::Record& record, bool restores) {
-  const bool recovers = record_.epoch != 0 && !record_.names(record.primary) &&
-                        record_.disk_of(record.primary.name) != nullptr &&
-                        record.epoch > record_.epoch;
+  const bool recovers =
+      record_.epoch != 0 && !record_.names(record.primary) && record.epoch > record_.epoch;
   // Its clock may have lost the length of the outage, which only a time of day could tell it.
   if (recovers) greatest_lead_ = Duration::min();
   bool follows = record.epoch >= record_.epoch &&
@@ -186,9 +175,9 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
                  "P5: {} won epoch {} without being in the pair of epoch {}", record.primary.name,
                  record.epoch, record_.epoch);
   if (!follows) undo_epoch();
-  world_.require(!record.standby || (!record.backup && record_.names(record.standby->member)),
-                 "rule 21: {} stands by, and may lack what was released",
-                 record.standby.value_or(replica::StandbyPlace{}).member.name);
+  world_.require(!record.standby || (!record.backup && record_.names(record.standby.value())),
+                 "rule 21: {} stands by, and was not of the pair",
+                 record.standby.value_or(replica::Member{}).name);
   bool exchanged = record.backup == record_.primary;
   const bool is_same_pair = record.primary == record_.primary && record.backup == record_.backup;
   was_exchanged_ = exchanged || (was_exchanged_ && is_same_pair);
@@ -207,15 +196,13 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
   // A standby knows that it has a place, if it knew so before or was the primary.
   backup_knows_its_place_ = exchanged || (backup_knows_its_place_ && is_same_pair && !restores) ||
                             (record.standby && (backup_knows_its_place_ || primary_changed));
-  backup_forgotten_ = false;
   for (const auto& host : world_.hosts) {
-    bool named = host->is_in(record) && !(record.standby && host->is(record.standby->member));
+    bool named = host->is_in(record) && !(record.standby && host->is(record.standby.value()));
     world_.require(!named || host->has_caught_up(), "P6: the record names {}, which has no state",
                    host->name());
     world_.require(!named || !host->is_unchecked(),
                    "twin: the record names {}, which has not checked its files", host->name());
   }
-  world_.pair_rule->check_a_sound_machine_has_all();
 }
 
 // The names that its primary gave to connections died with that, unseen, and may be given again.
@@ -252,30 +239,35 @@ void Oracle::on_revival() {
 }
 
 void Oracle::before_discarding_state(const Host& host) {
-  // One that was asked to stop may go if its disk has the state, or a primary that put it out.
-  const bool disk_counts = record_.disk_of(host.name()) != nullptr;
-  const bool is_on_disk = disk_counts && host.disk().is_intact();
-  const bool is_with_primary = standby() == &host && primary() != nullptr;
-  const bool has_sound_spare = world_.hosts.size() > 2 && !world_.faults->may_overlap();
-  world_.require(!(is_with_primary && host.stopping() && has_sound_spare) ||
-                     world_.scenario.settings.stores || host.guest_has_hung(),
-                 "rule 21: {} left the only copy to its primary, though a spare could join",
-                 host.name());
-  if ((is_with_primary || is_on_disk) && host.stopping()) return;
+  const bool is_on_disks = world_.scenario.settings.stores && last_epoch_released_in_ > 0;
   // A joiner may have asked in vain just before a primary's last request put it in the record.
-  bool is_last = (primary() == &host && partner() == nullptr) ||
-                 (partner() == &host && primary() == nullptr && backup_knows_its_place_);
-  // Rule 26: a standby may give up a guest that has hung only because its disk has the state.
-  const bool relies_on_disk = standby() == &host && host.guest_has_hung() && disk_counts;
-  world_.require(!is_last || (relies_on_disk && is_on_disk),
-                 "P6: {} threw away the only state there was", host.name());
-  world_.require(standby() != &host || !backup_knows_its_place_ || relies_on_disk,
+  const bool is_needed = primary() == &host || (backup() == &host && backup_knows_its_place_);
+  world_.require(!is_needed || (is_on_disks && host.stopping()),
+                 "P6: {} threw away a guest that the record counted on", host.name());
+  // Rule 26: otherwise only a later commit, or its own disk, makes a standby's guest needless.
+  const bool is_overtaken = std::ranges::any_of(world_.hosts, [&](const auto& each) {
+    return each->kept_holding().last().epoch >= record_.epoch;
+  });
+  world_.require(standby() != &host || !backup_knows_its_place_ || is_overtaken ||
+                     has_released_after(record_.epoch - 1) ||
+                     (is_on_disks && host.guest_has_hung()),
                  "rule 21: {} threw its state away while the record counted on it", host.name());
+}
+
+// A planned stop is no failure, so it leaves the service able to lose another machine.
+void Oracle::before_stopping(const Host& host) {
+  if (standby() != &host) return;
+  const auto others = std::ranges::count_if(world_.hosts, [&](const auto& each) {
+    return each.get() != &host && each->name() != record_.primary.name &&
+           (each->kept_holding().is_whole || each->is(record_.backup.value_or(replica::Member{})));
+  });
+  world_.require(others > 0 || holders_.machines_robbed() > 0 || world_.faults->may_overlap(),
+                 "stop: {} ended before two other machines had the state", host.name());
 }
 
 void Oracle::on_frame(const Host& sender, Bytes bytes) {
   wire::Frame frame = wire::parse_frame(bytes).value_or(wire::Frame{});
-  check_lease(sender, frame.type != wire::kEtherTypeArp && !is_ping(bytes));
+  check_lease(sender);
   if (is_ping(bytes)) return;
   bool is_current = sender.is(record_.primary) || sender.follows_in(record_.epoch);
   if (is_current) last_epoch_heard_ = record_.epoch;
@@ -292,7 +284,6 @@ void Oracle::on_frame(const Host& sender, Bytes bytes) {
       packet && wire::ip_checksum_is_right(*packet) && wire::tcp_checksum_is_right(*packet);
   world_.require(sound, "contract: {} sent a malformed frame", sender.name());
   if (!sound) return;
-  world_.pair_rule->on_segment(sender);
   check_segment(sender, packet->segment);
   if (is_current && !sender.sends_late()) check_timestamp_never_falls(packet->segment);
 }
@@ -360,7 +351,7 @@ Duration Oracle::timeout_of(const Host& leader) {
   return asked.empty() ? Duration{} : asked.rbegin()->first;
 }
 
-void Oracle::check_lease(const Host& sender, bool for_segment) {
+void Oracle::check_lease(const Host& sender) {
   const replica::Settings& settings = world_.scenario.settings;
   auto within = [&](const std::optional<Time>& since, Duration length) {
     return since && world_.now() <= *since + length * 100 / (100 - kMaxDriftPercent);
@@ -372,13 +363,10 @@ void Oracle::check_lease(const Host& sender, bool for_segment) {
       follows ? granted_at_.at(leader.index()).at(sender.index()) : echoed_at_.at(sender.index()),
       timeout_of(leader));
   bool by_arbiter = within(wrote_at_.at(leader.index()), kArbiterLeaseLasts);
-  bool alone = leader.is(record_.primary) && !record_.backup && !record_.standby &&
+  bool alone = leader.is(record_.primary) && !record_.backup &&
                (!follows || sender.follows_in(record_.epoch));
   bool has_lease = alone ? by_arbiter && !settings.pause_when_alone && (by_peer || !follows)
                          : by_peer && (by_arbiter || !settings.pause_without_arbiter);
-  // Until it has paired, a primary only draws the clients' input to itself.
-  has_lease |=
-      !for_segment && within(wrote_as_pairing_primary_at_.at(sender.index()), kPairingLeaseLasts);
   world_.require(has_lease, "P5: {} spoke without a lease", sender.name());
   // What is left of its last lease lets it repeat what its successor has too, and nothing else.
   if (!follows && !sender.is(record_.primary) && last_epoch_heard_ == record_.epoch) {
@@ -460,42 +448,15 @@ void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
                      segment.sequence.distance_from(stream.initial) + segment.payload.size());
   stream.was_aborted |= segment.has(wire::kRst) && segment.has(wire::kAck);
   if (stream.term == kNoTerm) stream.term = last_term_;
-  for (const Host* host : {primary(), partner()}) {
+  for (const Host* host : {primary(), backup()}) {
     if (host == nullptr) continue;
     if (const char* part = part_missing_from(*host->state(), incarnation, stream, segment))
       world_.require(false, "P1: port {} was sent {} that {} does not have",
                      stream.tuple.client_port, part, host->name());
   }
-  if (world_.scenario.settings.stores) check_is_on_disks(incarnation, stream, segment);
-}
-
-// So the power may fail everywhere at this very moment, and all but one of those disks be lost.
-void Oracle::check_is_on_disks(wire::Incarnation incarnation, const Stream& stream,
-                               const wire::Segment& segment) {
-  const uint16_t port = stream.tuple.client_port;
-  world_.require(!record_.disks.empty(), "P7: port {} was sent a segment while no disk counts",
-                 port);
-  for (const auto& host : world_.hosts) {
-    if (record_.disk_of(host->name()) == nullptr || !host->disk().is_intact()) continue;
-    if (record_.counts_only(host->name()) && !world_.arbiter->may_have_forgotten() &&
-        world_.now() > record_changed_at_ + kOutputOfTwoDisksHasLeftAfter) {
-      const GuestMemory* posted = host->disk().posted_image();
-      world_.require(
-          posted != nullptr && part_missing_from(*posted, incarnation, stream, segment) == nullptr,
-          "P7: {}'s sole disk could lose unseen what port {} was sent", host->name(), port);
-    }
-    const GuestMemory* image = host->disk().synced_image();
-    const char* part =
-        image == nullptr ? "a segment" : part_missing_from(*image, incarnation, stream, segment);
-    if (part == nullptr) continue;
-    if (const GuestMemory* later = host->disk().log().image_after(host->disk().synced_at())) {
-      world_.count("segments that a disk had only in its input log");
-      part = part_missing_from(*later, incarnation, stream, segment);
-    }
-    if (part != nullptr)
-      world_.require(false, "P7: port {} was sent {} that {}'s disk does not have", port, part,
-                     host->name());
-  }
+  holders_.check(stream.tuple.client_port, [&](const GuestMemory& image) {
+    return part_missing_from(image, incarnation, stream, segment) == nullptr;
+  });
 }
 
 // A NAT that has forgotten the connection answers with a RST whose number is the segment's ACK. No

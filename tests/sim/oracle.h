@@ -1,4 +1,5 @@
-// Judges every frame that speaks for the service, and every change of the record, by P1, P5 and P6.
+// Judges every frame that speaks for the service, and every change of the record, by P1, P5, P6 and
+// P8.
 //
 // It takes no replica's word for those. It looks into the guests' memory, and at what the arbiter
 // has done.
@@ -9,13 +10,14 @@
 #include "protocol/environment/environment.h"
 #include "protocol/membership/record.h"
 #include "sim/guest.h"
+#include "sim/holders.h"
 #include "sim/holds.h"
 
 namespace abreast::sim {
 
 class Oracle {
  public:
-  explicit Oracle(World& world) : world_(world), holds_(world.scheduler) {}
+  explicit Oracle(World& world) : world_(world), holds_(world.scheduler), holders_(world) {}
 
   void on_founding(const replica::Secret& secret) { secret_ = secret; }
   void on_accept(wire::Incarnation incarnation, const wire::Tuple& tuple, wire::Sequence initial);
@@ -47,16 +49,19 @@ class Oracle {
   void on_demoted(Duration timeout);
   // A heartbeat asks the backup to bear a silence this long.
   void on_timeout(size_t from, Duration timeout);
-  void on_arbiter_write(const Host& host, const replica::Record& written, bool of_latest_record);
+  void on_arbiter_write(const Host& host, bool of_latest_record);
   // The new primary's last stamp has waited in the queues for that long.
   void on_takeover_behind(Duration queues) { queued_stamps_ += queues; }
-  void on_protected() { backup_knows_its_place_ = true; }
-  void on_record_lost() { backup_forgotten_ |= !backup_knows_its_place_; }
+  void on_protected() {
+    backup_knows_its_place_ = was_protected_ = true;
+    holders_.on_protected();
+  }
   // It `restores` if it counts more restorations than what it overwrote, if anything.
   void on_new_record(const replica::Record& record, bool restores);
   void on_revival();
   void on_stamp(const std::string& machine, Time stamp);
   void before_discarding_state(const Host& host);
+  void before_stopping(const Host& host);
 
   // The last record written, even if the arbiter has lost it since.
   const replica::Record& record() const { return record_; }
@@ -64,12 +69,12 @@ class Oracle {
   // Those that it names, if they are alive and have the service's state.
   Host* primary() const { return holder(record_.primary); }
   Host* backup() const { return record_.backup ? holder(*record_.backup) : nullptr; }
-  Host* standby() const { return record_.standby ? holder(record_.standby->member) : nullptr; }
+  Host* standby() const { return record_.standby ? holder(record_.standby.value()) : nullptr; }
   Host* partner() const { return record_.standby ? standby() : backup(); }
-  std::vector<Host*> copies() const;
 
   OlderEnds& older_ends() { return older_ends_; }
   Holds& holds() { return holds_; }
+  Holders& holders() { return holders_; }
   // The server's own keepalive, which may well end its connection.
   void on_keepalive(wire::Incarnation incarnation) { kept_alive_.insert(incarnation); }
   bool has_revived() const { return revived_in_epoch_ != 0; }
@@ -87,7 +92,9 @@ class Oracle {
   // Both say that they are.
   bool is_protected() const;
   void note_window_shift(wire::Incarnation name, uint8_t shift) { window_shifts_[name] = shift; }
-  // Some replica has the state, and a way to learn that it may serve it.
+  // Before that it has said nothing, and may take an operator to start again.
+  bool has_begun() const { return was_protected_ || has_released_after(0); }
+  // The service must come back with no operator.
   bool can_recover() const;
   // For when no inquiry is possible: the ledger of the last replica to speak.
   const std::vector<LedgerEntry>& last_ledger() const { return last_ledger_; }
@@ -122,24 +129,23 @@ class Oracle {
   void check_reason(const replica::Record& record);
   void check_timeout(Duration timeout);
   Duration timeout_of(const Host& leader);
-  void check_lease(const Host& sender, bool for_segment);
+  void check_lease(const Host& sender);
   void check_window_is_kept(Stream& stream, const wire::Segment& segment, uint8_t shift);
   void check_timestamp_never_falls(const wire::Segment& segment);
   void check_segment(const Host& sender, const wire::Segment& segment);
   void check_same_as_before(Stream& stream, const wire::Segment& segment);
-  void check_is_on_disks(wire::Incarnation incarnation, const Stream& stream,
-                         const wire::Segment& segment);
   // Says what `memory` lacks, if anything.
   const char* part_missing_from(const GuestMemory& memory, wire::Incarnation incarnation,
                                 const Stream& stream, const wire::Segment& segment);
 
   World& world_;
   Holds holds_;
+  Holders holders_;
   std::set<wire::Incarnation> kept_alive_;
   replica::Secret secret_{};
   replica::Record record_;
   bool backup_knows_its_place_ = false;
-  bool backup_forgotten_ = false;  // by the arbiter, before it knew
+  bool was_protected_ = false;
   std::vector<LedgerEntry> last_ledger_;
   uint64_t switchovers_ = 0;
   uint64_t revived_in_epoch_ = 0;
@@ -163,7 +169,6 @@ class Oracle {
   std::multimap<wire::Tuple, wire::Incarnation> incarnations_;
   std::array<std::optional<Time>, kMaxMachines> echoed_at_;
   std::array<std::optional<Time>, kMaxMachines> wrote_at_;
-  std::array<std::optional<Time>, kMaxMachines> wrote_as_pairing_primary_at_;
   // By the machine that sent them: when heartbeats last asked for each longer timeout.
   std::array<std::map<Duration, Time>, kMaxMachines> timeouts_;
   // From one machine to another.

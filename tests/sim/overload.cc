@@ -37,7 +37,7 @@ Overload::Overload(World& world)
       phase_(world.scenario.strain ? Phase::kBefore : Phase::kOver) {
   slowness_.fill(1);
   if (world.scenario.strain) begins_after_ = choose("begins_after", kLoadedAfter);
-  if (world.scenario.strain == Strain::kBothCrawl && !world.scenario.settings.alone_when_overloaded)
+  if (world.scenario.strain == Strain::kBothCrawl)
     primarys_speed_ = choose("primarys_speed", world.random.one_of({1, 1, 2, 4}));
   if (world.scenario.strain != Strain::kFullNetwork) return;
   for (Bottleneck& network : networks_) network.set_load(world.scenario.network_load);
@@ -76,11 +76,7 @@ void Overload::on_batch(const Host& host) {
     bulk_backlog_ += kWritesPerCarried * std::min(since, kMostArrears);
 }
 
-// A pair that would rather part meets writes that no pause of its input stops.
-bool Overload::writes_outrun_link() const {
-  return world_.scenario.settings.alone_when_overloaded ? strains(Strain::kWritesOutrunLink)
-                                                        : bulk_backlog_ > Duration{};
-}
+bool Overload::writes_outrun_link() const { return bulk_backlog_ > Duration{}; }
 
 void Overload::carry_bulk() {
   const Duration elapsed = world_.now() - std::exchange(carried_at_, world_.now());
@@ -96,8 +92,8 @@ Duration Overload::longest_backlog() {
 
 // Queues that are draining may be empty by the time that their last parcel arrives.
 void Overload::time_passages() {
-  const Duration queues =
-      network_of(0).backlog() + network_of(1).backlog() + network_of(2).backlog();
+  Duration queues{};
+  for (Bottleneck& network : networks_) queues += network.backlog();
   passages_.emplace_back(world_.now() + queues, queues);
   for (; !passages_.empty() && passages_.front().first <= world_.now(); passages_.pop_front())
     last_passage_ = passages_.front().second;
@@ -217,15 +213,12 @@ void Overload::judge_status() {
     too_late_at_ = now;
   }
   if (longest_backlog() > 1ms) queued_at_ = now;
-  // A lone primary has only its gateway's answers to go by, and may get none for seconds. One that
-  // pairs has no clients.
-  const bool is_blind = world_.oracle->record().standby ||
-                        (backup == nullptr && network_of(primary->index()).loses_a_third());
+  // A lone primary has only its gateway's answers to go by, and may get none for seconds.
+  const bool is_blind = backup == nullptr && network_of(primary->index()).loses_a_third();
   noticeable_since_ =
       one_way > kNoticeableBacklog && !is_blind ? std::min(noticeable_since_, now) : kNever;
 
   if (writes_outrun_link() && primary->status().is_protected &&
-      !world_.scenario.settings.alone_when_overloaded &&
       primary->status().note.ends_with(std::string(describe(Cause::kImage)) + ".")) {
     world_.reached(Rung::kGuestSlowed);
   }
@@ -251,15 +244,15 @@ void Overload::on_parting(const replica::Record& before, const replica::Record& 
   if (!world_.scenario.strain || std::exchange(backup_was_killed_, false)) return;
   const bool is_only_writing = world_.scenario.strain == Strain::kWriteFaults ||
                                world_.scenario.strain == Strain::kWritesOutrunLink;
-  world_.require(!is_only_writing || world_.scenario.settings.alone_when_overloaded,
-                 "rule 22: the guest's writes parted the pair, because {}", record.reason);
+  world_.require(!is_only_writing, "rule 22: the guest's writes parted the pair, because {}",
+                 record.reason);
   const bool takes_over = record.primary != before.primary;
   const replica::Member& gone = takes_over ? before.primary : before.backup.value();
   if (record.standby || record.reason == describe(replica::Health::kLeftOutOnTrial))
     world_.oracle->on_takeover_behind(last_passage_);
   // With a spare, the other two machines are tried, but only once.
   if (record.reason == describe(replica::Health::kLeftOutOnTrial)) {
-    return world_.require(world_.hosts.size() > 2 &&
+    return world_.require(world_.scenario.machines > 2 &&
                               (crawler_ == nullptr || gone.name == crawler_->name()) &&
                               !std::exchange(has_tried_others_, true),
                           "swap: {} took over, and can do no better", record.primary.name);

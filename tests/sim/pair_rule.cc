@@ -6,7 +6,7 @@
 namespace abreast::sim {
 
 constexpr Duration kWarmthIsKnownAfter = 50ms;
-// Past any deadline for pairing, so that a machine which has gone alone is caught at it.
+// By then the pair has parted, and mostly formed anew.
 constexpr Duration kLatestDoom = 1600ms;
 
 void PairRule::advance() {
@@ -21,7 +21,6 @@ void PairRule::advance() {
                        std::ranges::any_of(world_.hosts, is_warm_spare);
   warm_since_ = is_warm ? std::min(warm_since_, world_.now()) : kNever;
   if (doom_ && world_.now() >= doom_->at) destroy("at random");
-  check_a_sound_machine_has_all();
 }
 
 bool PairRule::spare_is_warm() const { return world_.now() - kWarmthIsKnownAfter >= warm_since_; }
@@ -34,14 +33,12 @@ bool PairRule::awaits_spare() const {
 
 void PairRule::on_fault(Host* machine) {
   const Scenario& scenario = world_.scenario;
-  const bool may_pause = scenario.settings.pause_when_alone && was_protected_;
-  const bool applies = scenario.weather != Weather::kOverlapping && (spare_is_warm() || may_pause);
+  const bool applies = scenario.weather != Weather::kOverlapping && was_protected_;
   ++faults_;
   faulty_ = applies ? machine : nullptr;
   if (scenario.destroys_the_faulty) doom_ = choose_doom();
   if (faulty_ == nullptr) return doom_.reset();
   world_.trace("PAIR RULE: only {} is faulty", faulty_->name());
-  world_.count("faults after which nobody may release alone");
 }
 
 PairRule::Doom PairRule::choose_doom() {
@@ -74,29 +71,11 @@ void PairRule::destroy(const std::string& moment) {
   ++world_.coverage.faults_by_step[moment]["destroy"];
   is_down_ = has_destroyed_ = true;
   faulty_->crash(doom.closes_links);
-  faulty_->disk().wipe();
+  faulty_->wipe_disk();
   world_.scheduler.after(doom.down_for, [this, machine = faulty_] {
     is_down_ = false;
     machine->start();
   });
-}
-
-// One that the record has left out may still repeat what its lease allows.
-void PairRule::on_segment(const Host& sender) {
-  const replica::Record& record = world_.oracle->record();
-  world_.require(
-      faulty_ == nullptr || record.backup || record.standby || !sender.is(record.primary),
-      "rule 20: {} released alone, though only {} was faulty", sender.name(),
-      faulty_ == nullptr ? "" : faulty_->name());
-}
-
-// By P1, each copy that the record names has all that was released.
-void PairRule::check_a_sound_machine_has_all() const {
-  if (faulty_ == nullptr) return;
-  const bool survives = std::ranges::any_of(world_.oracle->copies(),
-                                            [&](const Host* host) { return host != faulty_; });
-  world_.require(survives, "rule 20: the state would be lost with {}, the one faulty machine",
-                 faulty_->name());
 }
 
 }  // namespace abreast::sim

@@ -1,8 +1,5 @@
-// Rules 20 and 21, where they promise most: only one machine is faulty, and the spare was warm when
-// that began, or the operator has asked a lone replica to pause. Then nobody releases alone, and
-// the faulty machine may be destroyed at any moment. In some runs this class destroys it.
-//
-// What those rules promise in any weather is the Oracle's to check.
+// P8, by trial: while only one machine is faulty, that may be destroyed at any moment, and in some
+// runs this class destroys it. Holders checks the same at each release.
 #pragma once
 
 #include "sim/world.h"
@@ -18,8 +15,6 @@ class PairRule {
   void on_step(Step step);
   // A fault begins, and all earlier ones are over. Null if it isn't one machine's.
   void on_fault(Host* machine);
-  void on_segment(const Host& sender);
-  void check_a_sound_machine_has_all() const;
 
   // The pair is protected, and has had time to learn that its spare is warm.
   bool spare_is_warm() const;
@@ -44,7 +39,7 @@ class PairRule {
   World& world_;
   bool was_protected_ = false;  // at the last advance(): a node can't be asked in mid-step
   Time warm_since_ = kNever;
-  Host* faulty_ = nullptr;  // while the rules promise that much
+  Host* faulty_ = nullptr;  // if it is the only one
   int faults_ = 0;
   std::optional<Doom> doom_;
   bool is_down_ = false;

@@ -77,7 +77,6 @@ class Director {
         world_.scheduler.step();
         world_.digest(world_.now().time_since_epoch().count());
       }
-      world_.arbiter->watch_witnesses();
       world_.pair_rule->advance();
       world_.faults->advance();
       world_.overload->advance();
@@ -87,8 +86,9 @@ class Director {
       check_protection();
       check_hearing();
       check_alarm();
+      check_nobody_is_alone();
       if (world_.result.failure || world_.no_evidence_was_left || state_is_lost()) return false;
-      if (only_uncompared_log_is_left() || only_unwitnessed_disk_is_left()) return false;
+      if (only_uncompared_log_is_left()) return false;
     }
     world_.trace("PHASE {}", what);
     return true;
@@ -104,12 +104,10 @@ class Director {
   }
 
   // Rule 8. It takes a primary that runs, reaches the clients, and gets answers from the arbiter.
-  // Once the backup has been put out, only P3 limits the wait for another.
   void check_holds() {
     Holds& holds = world_.oracle->holds();
     const Host* primary = world_.oracle->primary();
-    if (primary == nullptr || primary->is_stopped() || world_.oracle->record().standby ||
-        !world_.faults->stalls_are_limited() ||
+    if (primary == nullptr || primary->is_stopped() || !world_.faults->stalls_are_limited() ||
         world_.arbiter_troubles + world_.arbiter_cuts[primary->index()] > 0) {
       return holds.excuse();
     }
@@ -167,6 +165,13 @@ class Director {
                    "alarm: a backup that clients could hear was said to be unheard");
   }
 
+  // No operator here allows that.
+  void check_nobody_is_alone() {
+    const Host* primary = world_.oracle->primary();
+    world_.require(primary == nullptr || primary->status().released_alone_bytes == 0,
+                   "P8: the primary says that it has released alone");
+  }
+
   // A lost service is watched a little longer, since nobody may bring it back from older state.
   bool state_is_lost() {
     const Oracle& oracle = *world_.oracle;
@@ -199,28 +204,6 @@ class Director {
       return false;
     world_.history->judge(world_.oracle->last_ledger());
     world_.count("runs in which only a primary's log was left, and a draw was unseen");
-    return true;
-  }
-
-  // It waits for an operator. That is right only if no replica and no other disk that counts has
-  // the state, and the arbiter really can't show that this disk has all of it.
-  bool only_unwitnessed_disk_is_left() {
-    const Oracle& oracle = *world_.oracle;
-    if (world_.scenario.weather != Weather::kOverlapping || oracle.primary() != nullptr ||
-        oracle.partner() != nullptr)
-      return false;
-    const auto has_state = [&](const auto& host) {
-      return oracle.record().disk_of(host->name()) != nullptr && host->disk().is_intact();
-    };
-    if (std::ranges::count_if(world_.hosts, has_state) != 1) return false;
-    const Host& host = **std::ranges::find_if(world_.hosts, has_state);
-    const bool must_wait =
-        !oracle.record().counts_only(host.name()) &&
-        world_.arbiter->position_posted_by(host) < host.disk().synced_at() &&
-        host.status().note.find("etcd was away as this one") != std::string::npos;
-    if (!must_wait) return false;
-    world_.history->judge(oracle.last_ledger());
-    world_.count("runs in which only a disk was left that the arbiter had not heard from");
     return true;
   }
 
@@ -297,7 +280,7 @@ World::World(uint64_t seed, Script given, bool with_trace, Coverage& counts)
   sickness = std::make_unique<Sickness>(*this);
   issuer = std::make_unique<Issuer>(*this);
   collector = std::make_unique<Collector>(*this);
-  for (size_t index = 0; index < scenario.machines; ++index) {
+  for (size_t index = 0; index < scenario.hosts(); ++index) {
     Host* host = hosts.emplace_back(std::make_unique<Host>(*this, index)).get();
     scheduler.after(index == 0 ? 0ms : random.up_to(600ms), [host] { host->start(); });
   }
@@ -314,7 +297,7 @@ void World::reached(Step step, const Host& host) {
   if (step == Step::kEvictionWritten) count("evictions that kept a standby");
   if (step == Step::kClaimWritten) count("claims by a standby");
   if (step == Step::kRecoveryWritten) count("recoveries from a disk");
-  if (step == Step::kAloneWritten) count("primaries that went alone");
+  if (step == Step::kAloneWritten) count("epochs that a primary renewed");
   if (step == Step::kEnrolmentWritten) count("joins");
   if (step == Step::kExchangeWritten) count("switchovers");
   pair_rule->on_step(step);
@@ -323,10 +306,13 @@ void World::reached(Step step, const Host& host) {
 
 Host& World::choose_machine(const std::string& name, Host& drawn) {
   auto place_of = [&](const Host& host) -> std::string {
-    return &host == oracle->primary() ? "primary" : &host == oracle->partner() ? "backup" : "spare";
+    return &host == oracle->primary()   ? "primary"
+           : &host == oracle->partner() ? "backup"
+           : host.runs_guest()          ? "spare"
+                                        : "keeper";
   };
   const std::string place = script.choose(name, place_of(drawn));
-  if (place != "primary" && place != "backup" && place != "spare")
+  if (place != "primary" && place != "backup" && place != "spare" && place != "keeper")
     throw std::invalid_argument(fmt::format("`{}` can't be `{}`.", name, place));
   if (place == place_of(drawn)) return drawn;
   const auto found =

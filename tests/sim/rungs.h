@@ -32,9 +32,9 @@ inline constexpr std::array kRungNames = {
     "ladder 6: a backup kept out",      "status: congested, in a pair",
     "status: congested, with no backup"};
 
-inline constexpr std::array kReasonsToPart = {replica::Cause::kNetwork,  replica::Cause::kPrimary,
-                                              replica::Cause::kTracking, replica::Cause::kBackup,
-                                              replica::Cause::kImage,    replica::Cause::kLink};
+inline constexpr std::array kReasonsToPart = {replica::Cause::kNetwork, replica::Cause::kPrimary,
+                                              replica::Cause::kBackup, replica::Cause::kImage,
+                                              replica::Cause::kLink};
 
 inline std::string name_of(Rung rung) { return kRungNames.at(static_cast<size_t>(rung)); }
 inline std::string name_of(replica::Cause reason) {

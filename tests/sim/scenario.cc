@@ -50,6 +50,7 @@ Scenario::Scenario(Random& random, Script& script) {
   if (settings.mode == replica::Mode::kLockstep) share_mac(random, script);
   choose_timing(random, script);
   if (weather == Weather::kSingleFaults) choose_ailment(random, script);
+  choose_seats(random, script);
   choose_pairing(random, script);
   choose_storage(random, script);
   pin_the_rest(script);
@@ -66,11 +67,21 @@ void Scenario::choose_storage(Random random, Script& script) {
   settings.logs_unread_code = !reports_draws;
 }
 
+// Likewise.
+void Scenario::choose_seats(Random random, Script& script) {
+  random = Random(random.next() + 5);
+  has_keeper = machines == 2 || script.choose("keeper", random.percent(15));
+  if (machines > 2) settings.warm_spare = script.choose("warm_spare", random.percent(70));
+  if (weather != Weather::kOverlapping) return;
+  if (random.percent(30)) only_faulty = random.below(hosts());
+  script.pin("only_faulty", only_faulty);
+}
+
 // It draws from a copy, like share_mac().
 void Scenario::choose_pairing(Random random, Script& script) {
   if (weather != Weather::kSingleFaults) return;
   random = Random(random.next() + 2);
-  awaits_spare = script.choose("awaits_spare", machines > 2 && random.percent(75));
+  awaits_spare = script.choose("awaits_spare", feeds_spare() && random.percent(75));
   destroys_the_faulty = script.choose("destroys_the_faulty", random.percent(50));
 }
 
@@ -96,7 +107,6 @@ void Scenario::pin_the_rest(Script& script) {
   script.pin("drift_magnified", drift_magnified);
   script.pin("link_delay", link_delay);
   script.pin("arbiter_delay", arbiter_delay);
-  script.pin("operator_restarts_standby", operator_restarts_standby);
   script.pin("client_delay", client_delay);
   script.pin("loss_percent", loss_percent);
   script.pin("duplicate_percent", duplicate_percent);
@@ -168,8 +178,6 @@ void Scenario::overload(Random& random, Script& script) {
                           Strain::kWriteFaults, Strain::kThinLink, Strain::kWritesOutrunLink});
   script.pin("strain", strain);
   settings.pause_when_alone = false;
-  settings.alone_when_overloaded =
-      script.choose("alone_when_overloaded", Random(Random(random).next() + 4).percent(30));
   clients = kMaxConnections - 1;
   // Timers run out only on a connection that has nothing else under way.
   asks_every = strain == Strain::kFullNetwork ? 500ms : 60ms;

@@ -21,7 +21,7 @@ inline constexpr wire::MacAddress kSharedMac = {wire::kSharedMacPrefix, 0, 0, 0,
 inline constexpr wire::MacAddress kAckMac = {wire::kAckMacPrefix, 0, 0, 0, 4, 0};
 inline constexpr uint16_t kServicePort = 8583;
 inline constexpr uint16_t kFirstIssuerPort = 700;  // and the next
-inline constexpr size_t kMaxMachines = 3;
+inline constexpr size_t kMaxMachines = 4;
 inline constexpr size_t kMaxConnections = 8;
 // A machine's clock runs at most this much fast or slow.
 inline constexpr int kMaxDriftPercent = 2;
@@ -84,13 +84,16 @@ struct Scenario {
 
   // Whether the replicas have no excuse to disagree.
   bool must_agree() const;
+  size_t hosts() const { return machines + (has_keeper ? 1 : 0); }
+  bool feeds_spare() const { return machines > 2 && settings.warm_spare; }
   bool clients_lose_packets() const {
     return loss_percent + reorder_percent + uneven_flood_percent != 0;
   }
 
   Weather weather;
   replica::Settings settings;  // those that all machines share
-  size_t machines;
+  size_t machines;             // that can run a guest
+  bool has_keeper = false;     // one more, which runs none. Two machines always have it
   size_t clients;
 
   // The guests.
@@ -137,9 +140,11 @@ struct Scenario {
   bool needs_no_revival = false;
 
   // Only with single faults.
-  bool awaits_spare = false;              // each comes once the spare is warm
-  bool destroys_the_faulty = false;       // where the state must outlast that: see PairRule
-  bool operator_restarts_standby = true;  // as the way around bug 250
+  bool awaits_spare = false;         // each comes once the spare is warm
+  bool destroys_the_faulty = false;  // where the state must outlast that: see PairRule
+
+  // Only with overlapping faults: they all befall this machine, and no operator helps.
+  std::optional<size_t> only_faulty;
 
   // Only in an overload.
   std::optional<Strain> strain;
@@ -153,6 +158,7 @@ struct Scenario {
   void share_mac(Random random, Script& script);
   void choose_timing(Random random, Script& script);
   void choose_ailment(Random random, Script& script);
+  void choose_seats(Random random, Script& script);
   void choose_pairing(Random random, Script& script);
   void choose_storage(Random random, Script& script);
   void pin_the_rest(Script& script);

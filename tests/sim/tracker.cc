@@ -17,12 +17,15 @@ MutableBytes bytes_in(GuestMemory& memory) {
 
 }  // namespace
 
-Tracker::Tracker(World& world, Guest& guest)
+Tracker::Tracker(World& world, Guest& guest, std::unique_ptr<GuestMemory> shadow)
     : world_(world),
       guest_(guest),
+      shadow_(std::move(shadow)),
       follows_writes_(world.random.percent(40)),
       period_(world.random.one_of<Duration>({3ms, 15ms, 15ms, 150ms, 150ms, 150ms})),
       backlog_magnified_(world.random.one_of({1, 20, 2000})) {
+  if (shadow_) return;
+  shadow_ = std::make_unique<GuestMemory>();
   // A shadow is left over from an earlier guest, and may hold anything.
   const checkpoint::Image both = image();
   for (PageNumber page = 0; page < kImagePages; ++page) {

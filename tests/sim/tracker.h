@@ -8,7 +8,9 @@ namespace abreast::sim {
 
 class Tracker final : public checkpoint::Tracker {
  public:
-  Tracker(World& world, Guest& guest);
+  // The `shadow` that an earlier guest has left, if it matters what that holds.
+  Tracker(World& world, Guest& guest, std::unique_ptr<GuestMemory> shadow);
+  std::unique_ptr<GuestMemory> leave_shadow() { return std::move(shadow_); }
 
   bool is_frozen = false;  // see replica::DeployPort
   const GuestMemory& shadow() const { return *shadow_; }
@@ -33,7 +35,7 @@ class Tracker final : public checkpoint::Tracker {
  private:
   World& world_;
   Guest& guest_;
-  std::unique_ptr<GuestMemory> shadow_ = std::make_unique<GuestMemory>();
+  std::unique_ptr<GuestMemory> shadow_;
   const bool follows_writes_;
   const Duration period_;
   const size_t backlog_magnified_;  // a real guest has more pages

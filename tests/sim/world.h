@@ -42,8 +42,8 @@ struct World {
   Time now() const { return scheduler.now(); }
   void reached(Step step, const Host& host);
   void reached(Rung rung) { rungs_reached.insert(name_of(rung)); }
-  // The machine that has the script's place for `name`: "primary", "backup" (or standby) or
-  // "spare". That is `drawn`, if it has that place or nobody has.
+  // The machine that has the script's place for `name`: "primary", "backup" (or standby), "spare"
+  // or "keeper". That is `drawn`, if it has that place or nobody has.
   Host& choose_machine(const std::string& name, Host& drawn);
   void count(const std::string& what, uint64_t times = 1) { coverage.counts[what] += times; }
   void digest(uint64_t value) { result.digest = scramble(result.digest + value); }

@@ -66,7 +66,6 @@ std::vector<Body> sample_bodies() {
       wire::FileAnswer{},
       Clearance{15, 16, 1},
       Saved{{0, 1, 17}, DiskHealth::kPrompt},
-      Summons{},
       ReleaseOffer{{.release = {7, {"server"}}}},
       ReleaseAnswer{7, "No."},
       BatchFacts{{18, wire::Repeats::kExactly}}};

@@ -42,14 +42,14 @@ void ScriptedEnvironment::step(Time now, ScriptedEnvironment* other) {
   if (frozen || failure) return;
   node_->set_time(now, is_only_busy ? now - now_ : Duration{});
   now_ = now;
+  step_seat();
   step_link(other);
   step_image();
-  step_guest();
+  if (guest_) step_guest();
   if (failure) return;
   for (const replica::ArbiterRequest& request : std::exchange(requests, {})) {
     ScriptedArbiter& arbiter = stray_arbiter ? *stray_arbiter : arbiter_;
-    const replica::ArbiterReply unknown{
-        .id = request.id, .members = ScriptedArbiter::kMembers, .error = "no route"};
+    const replica::ArbiterReply unknown{.id = request.id, .error = "no route"};
     node_->on_arbiter_reply(arbiter_cut ? unknown : arbiter.answer(request));
   }
   while (!frames_in.empty() && node_->reads_frames()) node_->on_frame(take_front(frames_in), false);
@@ -64,7 +64,7 @@ void ScriptedEnvironment::step_link(ScriptedEnvironment* other) {
   const bool is_reached = other != nullptr && !other->frozen && !other->failure && !control_held &&
                           !other->control_held;
   for (uint64_t id : std::exchange(questions_, {}))
-    node_->on_testimony(id, is_reached ? std::optional(other->node().on_question()) : std::nullopt);
+    node_->on_testimony(id, is_reached ? std::optional(other->node().testimony()) : std::nullopt);
   if (std::exchange(dialling_, false)) {
     if (other == nullptr || other->frozen || other->failure || !other->node().accepts_link()) {
       return node_->on_link_down("it refused");
@@ -78,6 +78,44 @@ void ScriptedEnvironment::step_link(ScriptedEnvironment* other) {
   while (!failure && !reports_held && !reports_.empty()) node_->on_message(take_front(reports_));
   while (!failure && !stream_held && !stream_.empty()) node_->on_message(take_front(stream_));
   if (!control_held && std::exchange(peer_hung_up_, false)) node_->on_link_down("it hung up");
+}
+
+// A tail here is only its reach, so nothing can be loaded from it.
+void ScriptedEnvironment::step_seat() {
+  if (!promise_held) keeping_.promise = promise_;
+  while (!words_in.empty()) node_->on_seat_message(take_front(words_in));
+  if (keeper == nullptr || !keeper->promise_) return;
+  const store::Term& promised = keeper->promise_->term;
+  kept_.state = store::KeptStatus::State::kKeeping;
+  if (!unkept_ || tail_held) return;
+  if (*unkept_ < store::Position{promised.restoration, promised.epoch, 0}) {
+    kept_.state = store::KeptStatus::State::kRefused;
+    return;
+  }
+  store::Holding& holding = keeper->keeping_.holding;
+  if (kept_.kept == store::Position{} || holding.is_empty())
+    holding.reach = store::Reach::only(anchor_);
+  kept_.kept = *std::exchange(unkept_, std::nullopt);
+  holding.reach.extend(kept_.kept);
+  holding.is_whole = kept_.is_whole |= (grows_tail_ && tail_grows) || anchor_ == store::Position{};
+  ++kept_.delivered_bytes;
+}
+
+store::KeptStatus ScriptedEnvironment::kept_status() {
+  if (anchor_ != store::Position{}) kept_.bytes_since_anchor = 0;
+  return kept_;
+}
+
+void ScriptedEnvironment::start_keeping(const std::string& address, const store::Term& /*term*/) {
+  if (std::exchange(keeper_address, address) == address) return;
+  using State = store::KeptStatus::State;
+  kept_ = {.state = address.empty() ? State::kOff : State::kStarting};
+  unkept_.reset();
+}
+
+void ScriptedEnvironment::save_image() {
+  if (!keeper_address.empty()) unkept_ = described_;
+  image_events_.push_back(ImageEvent::kCaptured);
 }
 
 void ScriptedEnvironment::step_image() {
@@ -198,7 +236,7 @@ void ScriptedEnvironment::send(replica::Channel channel, std::initializer_list<B
 void ScriptedEnvironment::capture_image(uint64_t checkpoint) {
   captures.push_back(now_);
   if (peer_ != nullptr) peer_->images_.emplace_back(checkpoint, guest_->image);
-  image_events_.push_back(ImageEvent::kCaptured);
+  save_image();
 }
 
 void ScriptedEnvironment::random_bytes(MutableBytes out) {

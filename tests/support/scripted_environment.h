@@ -55,6 +55,10 @@ class ScriptedEnvironment : public replica::Environment {
   Duration card_takes_per_byte{};  // of a probe
   Duration card_takes_per_frame{};
   bool arbiter_cut = false;
+  bool keeper_cut = false;    // both ways, between this machine and the keeper
+  bool promise_held = false;  // on its way to the disk
+  bool tail_held = false;     // on its way to the keeper
+  bool tail_grows = true;     // into a whole log, when asked to
   std::optional<Duration> guest_ran;
   std::optional<ScriptedArbiter> stray_arbiter;    // it answers in place of the pair's
   std::optional<uint64_t> forged_checkpoint;       // goes on the reports that this machine sends
@@ -67,7 +71,12 @@ class ScriptedEnvironment : public replica::Environment {
   std::deque<Buffer> frames_in;
   std::vector<wire::Segment> to_mounts;  // without their payloads
   std::vector<Buffer> frames_out;        // never shorten it: the pair keeps its place in it
-  std::vector<replica::ArbiterRequest> requests;  // asked, and not yet passed on
+  std::vector<replica::ArbiterRequest> requests;          // asked, and not yet passed on
+  std::vector<std::pair<std::string, Buffer>> words_out;  // likewise, with their addresses
+  std::deque<Buffer> words_in;
+  ScriptedEnvironment* keeper =
+      nullptr;  // the one that start_keeping() has named, if it is reached
+  std::string keeper_address;
   std::vector<Time> captures;
   std::optional<std::set<uint64_t>> permits;  // the lineages that it may start: by default, any
   int guests_started = 0;
@@ -115,7 +124,7 @@ class ScriptedEnvironment : public replica::Environment {
   Duration distance() const override { return link_distance; }
   void send(replica::Channel channel, std::initializer_list<Bytes> message) override;
   uint64_t control_acknowledged() override { return acknowledged_; }
-  void start_sending_image(uint64_t /*epoch*/) override {}
+  void start_sending_image(uint64_t /*epoch*/) override { image_events_.clear(); }
   void throttle_resync(checkpoint::Throttle /*throttle*/) override {}
   void prepare_cut() override { image_events_.push_back(replica::ImageEvent::kReadyToCut); }
   void capture_image(uint64_t checkpoint) override;
@@ -142,6 +151,23 @@ class ScriptedEnvironment : public replica::Environment {
   void start_feeding(uint64_t /*epoch*/) override {}
   void pace_feed(checkpoint::FeedPace pace) override { feed_pace = pace; }
   replica::Warmth fed_spare() override { return spare; }
+  void send_to_seat(const std::string& address, Bytes message) override {
+    words_out.emplace_back(address, Buffer(message.begin(), message.end()));
+  }
+  void write_promise(const store::Promise& promise) override { promise_ = promise; }
+  const store::KeeperStatus& keeper_status() override { return keeping_; }
+  void discard_held(const store::Position& commit) override {
+    if (keeping_.holding.last() <= commit) keeping_.holding = {};
+  }
+  void pin_anchor(const store::Position& commit) override { anchor_ = commit; }
+  void start_keeping(const std::string& address, const store::Term& term) override;
+  void stop_keeping() override { start_keeping("", {}); }
+  void grow_tail(bool grows) override { grows_tail_ = grows; }
+  store::KeptStatus kept_status() override;
+  void describe_checkpoint(const store::Manifest& manifest) override {
+    described_ = manifest.mark.position;
+  }
+  void save_image() override;
   void ask_arbiter(const replica::ArbiterRequest& request) override { requests.push_back(request); }
   bool may_start_empty(uint64_t lineage) override { return !permits || permits->contains(lineage); }
   std::optional<uint64_t> permit() override {
@@ -161,6 +187,7 @@ class ScriptedEnvironment : public replica::Environment {
 
  private:
   void step_link(ScriptedEnvironment* other);
+  void step_seat();
   void step_image();
   void step_guest();
   void play_gateway(const wire::Frame& sent);
@@ -176,6 +203,14 @@ class ScriptedEnvironment : public replica::Environment {
   std::optional<EchoGuest> guest_;
   std::deque<std::pair<Time, Buffer>> slow_answers_;  // and when each arrives
   Duration ballast_takes_{};                          // before the next of those
+
+  std::optional<store::Promise> promise_;
+  store::KeeperStatus keeping_{.is_open = true};
+  store::KeptStatus kept_;
+  store::Position anchor_;
+  bool grows_tail_ = false;
+  store::Position described_;
+  std::optional<store::Position> unkept_;  // the last that was captured
 
   ScriptedEnvironment* peer_ = nullptr;
   uint64_t acknowledged_ = 0;

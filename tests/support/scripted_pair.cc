@@ -2,15 +2,19 @@
 
 namespace abreast::support {
 
+constexpr size_t kKeeper = 2;
+
 ScriptedPair::ScriptedPair(replica::Settings settings) : settings_(std::move(settings)) {
-  arbiter.write({.lineage = 77, .primary = {.name = "A"}});
+  arbiter.write({.lineage = 77, .primary = {.name = "A", .address = "A"}});
   restart('A');
   restart('B');
+  restart('C');
 }
 
 void ScriptedPair::restart(char name) {
   replica::Settings settings = settings_;
   settings.name = settings.link_address = std::string(1, name);
+  settings.runs_guest = name != 'C';
   settings.service_address = kServiceAddress;
   settings.mac = {2, 0, 0, 0, 0, static_cast<uint8_t>(name)};
   // One that was killed comes back with a new disk.
@@ -24,10 +28,26 @@ void ScriptedPair::step() {
   now_ += 1ms;
   for (size_t i = 0; i < machines_.size(); ++i) {
     if (!machines_[i]) continue;
-    machines_[i]->step(now_, machines_[1 - i].get());
+    ScriptedEnvironment& one = *machines_[i];
+    ScriptedEnvironment* keeper = reached_from(i, one.keeper_address);
+    one.keeper = keeper != nullptr && !keeper->frozen ? keeper : nullptr;
+    one.step(now_, i == kKeeper ? nullptr : machines_[1 - i].get());
+    for (auto& [address, word] : std::exchange(one.words_out, {})) {
+      if (ScriptedEnvironment* to = reached_from(i, address)) to->words_in.push_back(word);
+    }
     const std::vector<Buffer>& frames = machines_[i]->frames_out;
     while (delivered_[i] < frames.size()) deliver(frames[delivered_[i]++]);
   }
+}
+
+ScriptedEnvironment* ScriptedPair::reached_from(size_t from, const std::string& address) {
+  const size_t index = address.empty() ? machines_.size() : address[0] - 'A';
+  ScriptedEnvironment* to = index < machines_.size() ? machines_[index].get() : nullptr;
+  if (to == nullptr || to->failure) return nullptr;
+  const bool is_cut = from == kKeeper || index == kKeeper
+                          ? to->keeper_cut || machines_[from]->keeper_cut
+                          : to->control_held;
+  return is_cut ? nullptr : to;
 }
 
 void ScriptedPair::deliver(Bytes frame) {
@@ -88,18 +108,19 @@ std::string ScriptedPair::ask(Client& client, std::string_view text) {
 }
 
 void ScriptedPair::send_frame(const Buffer& frame) {
-  for (auto& machine : machines_) {
+  for (auto& machine : std::span(machines_).first(kKeeper)) {
     if (machine) machine->frames_in.push_back(frame);
   }
 }
 
 std::vector<Buffer> ScriptedPair::both_guests_send(Bytes packet) {
   // A guest may speak only while it has a batch to finish.
-  for (auto& each : machines_) each->guest_hung = true;
+  const auto twins = std::span(machines_).first(kKeeper);
+  for (auto& each : twins) each->guest_hung = true;
   run(60ms);
   const std::array before = {machines_[0]->frames_out.size(), machines_[1]->frames_out.size()};
   wire::OutPacket header{.next_hop = kClientMac, .incarnation = 9};
-  for (auto& each : machines_) each->node().on_guest_record(joined({bytes_of(header), packet}));
+  for (auto& each : twins) each->node().on_guest_record(joined({bytes_of(header), packet}));
   run(5ms);
   std::vector<Buffer> sent;
   for (size_t index : {0, 1}) {

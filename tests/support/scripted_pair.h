@@ -1,4 +1,5 @@
-// Two scripted machines, "A" and "B", an arbiter and clients, in steps of a millisecond.
+// Two scripted machines, "A" and "B", a keeper "C", an arbiter and clients, in steps of a
+// millisecond.
 #pragma once
 
 #include <functional>
@@ -18,7 +19,7 @@ struct Client {
 
 class ScriptedPair {
  public:
-  // Both machines have just been switched on, and an operator has let A start the service.
+  // All machines have just been switched on, and an operator has let A start the service.
   explicit ScriptedPair(replica::Settings settings = {});
 
   ScriptedEnvironment& machine(char name) { return *machines_.at(name - 'A'); }
@@ -47,13 +48,14 @@ class ScriptedPair {
 
  private:
   void step();
+  ScriptedEnvironment* reached_from(size_t from, const std::string& address);
   void deliver(Bytes frame);
 
   replica::Settings settings_;
   Time now_ = Time(1h);
   uint32_t boots_ = 0;
-  std::array<std::unique_ptr<ScriptedEnvironment>, 2> machines_;
-  std::array<size_t, 2> delivered_{};
+  std::array<std::unique_ptr<ScriptedEnvironment>, 3> machines_;
+  std::array<size_t, 3> delivered_{};
   std::map<wire::Tuple, Client> clients_;
 };
 

@@ -57,50 +57,49 @@ class Members(FaultTest):
 
 
 class LostRecord(FaultTest):
-    def wait_until_noticed(self, lab, machine):
-        lab.wait_for("the note", lambda now: "restore-record" in now["machines"][machine]["note"])
-
-    def restore(self, lab, machine):
-        self.wait_until_noticed(lab, machine)
-        self.assert_succeeds(lab.abreast(machine, "restore-record"))
+    """Two seats write the record back by themselves. The load checks that no old state ever answers."""
 
     def snapshot(self, lab):
         lab.fault("snapshot arbiter")
         wait_steady(lab)
         time.sleep(REWRITE_S)
 
-    def test_a_pair_serves_through_a_wipe_and_an_operator_restores_the_record(self):
+    def test_a_pair_serves_through_a_wipe_and_can_fail_over_again(self):
         lab = self.start_lab()
         with self.load(lab):
             lab.fault("wipe arbiter")
-            self.wait_until_noticed(lab, "a")
             time.sleep(LEASE_RUNS_OUT_S)
             self.assert_serving(lab)
-            self.assertFalse(lab.status()["protected"])
-            self.restore(lab, "a")
             self.fail_over(lab)
 
-    def test_after_a_wipe_neither_side_of_a_cut_link_serves(self):
+    def test_after_a_wipe_one_side_of_a_cut_link_serves(self):
         lab = self.start_lab()
         with self.load_through_an_outage(lab):
-            lab.fault("wipe arbiter")
-            self.wait_until_noticed(lab, "b")
-            lab.fault("cut link")
-            self.assert_silent(lab)
-            self.restore(lab, "a")
-            lab.wait_for("service", lambda status: status["serving"])
+            before = lab.status()
+            for words in ("kill arbiter", "cut link", "wipe arbiter"):
+                lab.fault(words)
+            lab.wait_new_epoch(before, 20)
+            time.sleep(LEASE_RUNS_OUT_S)
+            self.assertEqual([each["serving"] for each in lab.status()["machines"].values()].count(True), 1)
             lab.fault("heal")
             self.fail_over(lab)
 
-    def test_after_a_wipe_a_lone_replica_pauses_and_an_empty_one_does_not_start(self):
+    def test_and_neither_if_the_keeper_is_away(self):
+        lab = self.start_lab()
+        with self.load_through_an_outage(lab):
+            for words in ("kill arbiter", "pause keeper", "cut link", "wipe arbiter"):
+                lab.fault(words)
+            self.assert_silent(lab)
+            for words in ("heal", "resume"):
+                lab.fault(words)
+            self.fail_over(lab)
+
+    def test_after_a_wipe_a_lone_replica_goes_on_and_an_empty_one_does_not_start(self):
         lab = self.start_lab()
         with self.load_through_an_outage(lab):
             lab.kill("a")
             lab.fault("wipe arbiter")
-            self.wait_until_noticed(lab, "b")
-            lab.fault("restart")
-            self.assert_silent(lab)
-            self.restore(lab, "b")
+            self.assertEqual(lab.restart(20)["primary"], "b")
             self.fail_over(lab)
 
     def test_a_pair_that_is_in_touch_repairs_a_rollback_by_itself(self):
@@ -109,25 +108,33 @@ class LostRecord(FaultTest):
             self.snapshot(lab)
             self.fail_over(lab)
             lab.fault("rollback arbiter")
-            lab.wait_for("the log to say so", lambda _: "rolled back" in lab.log("b"))
+            time.sleep(LEASE_RUNS_OUT_S)
             self.fail_over(lab)
+
+    def drop_b_and_roll_back(self, lab, paused):
+        """The record names b as the backup again, and its primary is nowhere to be heard."""
+        self.snapshot(lab)
+        before = lab.status()
+        lab.fault("cut b")
+        lab.wait_new_epoch(before)
+        self.assert_serving(lab)
+        for words in (f"pause {paused}", "rollback arbiter", "heal"):
+            lab.fault(words)
 
     def test_a_stale_backup_does_not_take_over_from_a_rolled_back_record(self):
         lab = self.start_lab()
         with self.load_through_an_outage(lab):
-            self.snapshot(lab)
-            before = lab.status()
-            lab.fault("cut b")
-            lab.wait_new_epoch(before)
-            self.assert_serving(lab)
-            # The record names b as the backup again, and its primary is nowhere to be heard.
-            for words in ("pause a", "rollback arbiter", "heal"):
-                lab.fault(words)
-            self.wait_until_noticed(lab, "b")
-            self.assert_silent(lab)
+            self.drop_b_and_roll_back(lab, "a,keeper")
+            self.assert_silent(lab, 4)
             lab.fault("resume")
-            self.restore(lab, "a")
-            self.assertEqual(lab.wait_protected()["primary"], "a")
+            self.fail_over(lab)
+
+    def test_until_it_has_caught_up_from_the_keeper(self):
+        lab = self.start_lab()
+        with self.load_through_an_outage(lab):
+            self.drop_b_and_roll_back(lab, "a")
+            lab.wait_for("b to serve", lambda now: now["serving"] and now["primary"] == "b", 20)
+            lab.fault("resume")
             self.fail_over(lab)
 
     def test_a_replaced_primary_does_not_return_with_a_rolled_back_record(self):
@@ -140,10 +147,8 @@ class LostRecord(FaultTest):
             self.assert_serving(lab)
             lab.fault("rollback arbiter")
             lab.fault("resume")
-            self.wait_until_noticed(lab, "a")
-            self.assert_silent(lab)
-            self.restore(lab, "b")
-            self.assertEqual(lab.wait_protected()["primary"], "b")
+            wait_steady(lab, 20)
+            self.assertEqual(lab.status()["primary"], "b")
             self.fail_over(lab)
 
 

@@ -43,6 +43,7 @@ class FailedSyncs(BadDiskTest):
         settings = tomllib.loads(path.read_text())
         settings["storage"]["folder"] = f"{folder}/store"
         write_toml(path, settings)
+        self.boot(lab, "k")
         self.boot(lab, "a", wrapper=["sh", "-ec", f'mount -o loop {image} {folder}; exec "$@"', "boot"])
         lab.wait_for("the service", lambda now: now["serving"], SERVES_WITHIN_S)
         client = self.connect(lab, timeout_s=30)
@@ -113,7 +114,7 @@ class DeadDisks(BadDiskTest):
         self.crash_after_the_strike(lab, count)
 
     def test_not_even_while_the_spare_is_off(self):
-        lab, count = self.start_counter(spares=1)
+        lab, count = self.start_counter(spares=1, keeper=True)
         before = lab.wait_warm(PROTECTED_WITHIN_S)
         [spare] = set("abc") - {before["primary"], before["backup"]}
         lab.fault(f"kill {spare}")

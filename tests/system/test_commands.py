@@ -72,8 +72,8 @@ class Files(CommandTest):
         self.assertEqual(self.contents(), before)
 
     def test_init_gives_every_machine_one_storage_key_even_one_that_is_added_later(self):
-        self.assert_says(self.init("a", "b"), 0, "Two machines can't")
-        self.assertNotRegex(self.init("c").stdout, "Two machines|Storage is off")
+        self.assert_says(self.init("a", "b"), 0, "storage.key safe")
+        self.assertNotRegex(self.init("c").stdout, "Storage is off")
         keys = [self.out / "storage.key", *(self.out / machine / "storage.key" for machine in "abc")]
         self.assertEqual(len({key.read_text() for key in keys}), 1)
         self.assertEqual({key.stat().st_mode & 0o777 for key in keys}, {0o600})
@@ -155,10 +155,39 @@ class Files(CommandTest):
         self.assert_says(abreast("seal-key", self.out / "c/abreast.toml", "--unit-folder", self.out / "unit"), 0, "shred")
         self.assert_is_sealed(self.out / "c", self.out / "unit/key.conf", (self.out / "c").resolve())
 
-    def test_init_without_storage_makes_no_key_and_says_what_that_risks(self):
+    def settings(self, machine):
+        return tomllib.loads((self.out / machine / "abreast.toml").read_text())
+
+    def test_init_always_writes_three_seats(self):
+        beside_etcd = f"{address(MEMBERS[0], ARBITER)}:7400"
+        self.assert_says(self.init("a", "b"), 0, f"keeper is the third seat, at {beside_etcd}")
+        self.assertEqual(self.settings("keeper")["link"]["address"], beside_etcd)
+        self.assertFalse((self.out / "keeper/storage.key").exists())
+        self.assert_says(abreast("check", self.out / "keeper/abreast.toml"), 0, "^[^\n]* is valid.\n$")
+        self.assert_says(self.init("c"), 0, "on c")
+        self.assertEqual({self.settings(machine)["service"]["keeper"] for machine in "abc"}, {beside_etcd})
+        self.assert_says(self.init(options=["--keeper", "k=198.18.2.9"]), 1, "a keeper already")
+
+        shutil.rmtree(self.out)
+        self.assertNotIn("keeper", self.init("a", "b", "c").stdout)
+        self.assertNotIn("keeper", self.settings("a")["service"])
+
+    def test_init_puts_no_keeper_on_a_replicas_machine_and_can_add_one_later(self):
+        on_etcds = [word for name in MEMBERS[:2] for word in ("--machine", f"{name}={address(name, ARBITER)}")]
+        self.assert_says(self.init(options=[*on_etcds, "--keeper", "k=198.18.2.1:7401"]), 1, "runs no replica")
+        self.assertFalse(self.out.exists())
+        self.assert_says(self.init(options=on_etcds), 0, f"third seat, at {address(MEMBERS[2], ARBITER)}:")
+        shutil.rmtree(self.out / "keeper")
+        words = ["--out", self.out, "--service", "lab", "--address", SERVICE_ADDRESS, "--etcd", "http://198.18.2.1:2379"]
+        self.assert_says(abreast("init", *words), 1, "Give --machine")
+        self.assert_says(abreast("init", *words, "--keeper", "k=198.18.2.9"), 0, 'put keeper = "198.18.2.9:7400" under')
+        self.assertEqual(self.settings("k")["storage"]["mode"], "checkpoint")
+
+    def test_init_without_storage_makes_a_key_for_tails_and_says_what_it_risks(self):
         self.assert_says(self.init("a", options=["--storage", "none"]), 0, "Storage is off")
         self.assert_says(self.init("b"), 0, "Storage is off")
-        self.assertEqual(list(self.out.rglob("storage.key")), [])
+        self.assertEqual({self.settings(name)["storage"]["mode"] for name in ("a", "b", "keeper")}, {"none"})
+        self.assertEqual(len({(self.out / machine / "storage.key").read_text() for machine in "ab"}), 1)
         self.assert_says(abreast("check", self.out / "b/abreast.toml"), 0, "is valid")
 
     def test_init_floods_requests_unasked_only_on_an_overlay_with_fast_timing(self):
@@ -177,10 +206,11 @@ class Files(CommandTest):
 
     def test_what_init_writes_makes_a_pair_even_with_a_machine_added_later(self):
         lab = self.start_lab(unstarted=True)
-        for machine in "ab":
+        command = tomllib.loads(Path(lab.layout.configuration("a")).read_text())["guest"]["command"]
+        self.assert_says(self.init("a", options=["--keeper", f"k={address('k', ARBITER)}"], command=command), 0, "on k")
+        self.assert_says(self.init("b", command=command), 0, "/etc/abreast on b")
+        for machine in "abk":
             target = Path(lab.layout.configuration(machine))
-            command = tomllib.loads(target.read_text())["guest"]["command"]
-            self.assert_says(self.init(machine, command=command), 0, f"/etc/abreast on {machine}")
             text = (self.out / machine / "abreast.toml").read_text()
             text = text.replace("/run/abreast/admin.sock", lab.layout.admin_socket(machine))
             target.write_text(re.sub(r'"(\w+\.(pem|key))"', rf'"{self.out / machine}/\1"', text))

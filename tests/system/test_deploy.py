@@ -92,7 +92,7 @@ class DeployTest(FaultTest):
 
 class Authorizer(DeployTest):
     def test_two_deploys_and_a_kill_lose_nothing_and_release_nothing_alone(self):
-        lab = self.start_lab(spares=1)
+        lab = self.start_lab(spares=1, keeper=True)
         before = lab.wait_warm()
         with self.load(lab):
             self.deploy(lab, self.authorizer("second", "--threads", "2"), "--cores", "2")
@@ -175,7 +175,7 @@ class Authorizer(DeployTest):
         self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
 
     def test_the_new_build_outlasts_its_file_a_failover_and_a_power_cut(self):
-        lab = self.start_lab(spares=1)
+        lab = self.start_lab(spares=1, keeper=True)
         status = lab.wait_warm()
         (spare,) = set(status["machines"]) - {status["primary"], status["backup"]}
         lab.fault(f"kill {spare}")
@@ -568,7 +568,7 @@ class LargeDeploys(DeployTest):
         self.assertLess(json.loads(result.stdout)["stall_ms"], 200)
 
     def test_the_spare_has_the_new_build_as_soon_as_the_pair(self):
-        lab = self.start_lab(cards=4096, spares=1, link_mbit=300)
+        lab = self.start_lab(cards=4096, spares=1, keeper=True, link_mbit=300)
         command = [*self.authorizer("new")[:-1], 4096]
         with open(command[0], "ab") as program:
             program.write(os.urandom(50 << 20))

@@ -1,4 +1,4 @@
-"""The disks bring the service back though etcd has lost the record too, but only on an operator's word."""
+"""The disks bring the service back though etcd has lost the record too. An old one takes an operator's word."""
 
 import os
 import shutil
@@ -18,7 +18,7 @@ def note_of(status, machine):
 
 class DisksWithoutRecord(PowerCutTest):
     def wait_for_advice(self, lab, machine):
-        status = lab.wait_for("the note", lambda now: "restore-record" in note_of(now, machine), 20)
+        status = lab.wait_for("the note", lambda now: "abreast restore" in note_of(now, machine), 20)
         self.assertFalse(status["serving"])
         self.assertNotIn("abreast create", note_of(status, machine))
 
@@ -31,9 +31,6 @@ class DisksWithoutRecord(PowerCutTest):
         wait_steady(lab)
         for words in ("kill all", "wipe arbiter", "restart"):
             lab.fault(words)
-        for machine in "ab":
-            self.wait_for_advice(lab, machine)
-        self.assert_succeeds(lab.abreast("b", "restore-record"))
         self.wait_serving(lab)
         self.assertEqual(number(), 2)
         self.fail_over(lab)
@@ -45,23 +42,21 @@ class DisksWithoutRecord(PowerCutTest):
             lab.fault(words)
         for machine in "ab":
             with lab.disk(machine) as folder:
-                shutil.rmtree(folder / "records")
-        lab.fault("restart")
+                for part in ("records", "store/promise"):
+                    shutil.rmtree(folder / part)
+        for words in ("wipe k", "restart"):
+            lab.fault(words)
         self.assertIn("may still be on the disk of a", lab.abreast("a", "create", "--yes").stderr)
 
-    def test_after_a_rollback_the_latest_disk_serves_wherever_the_command_is_given(self):
+    def test_after_a_rollback_the_latest_disk_serves(self):
         lab, number = self.start_counter()
         wait_steady(lab)
-        before = lab.status()
         lab.fault("snapshot arbiter")
         lab.kill("backup")
         self.assertEqual(number(), 1)
         time.sleep(0.5)
         for words in ("kill all", "rollback arbiter", "restart"):
             lab.fault(words)
-        for machine in "ab":
-            self.wait_for_advice(lab, machine)
-        self.assert_succeeds(lab.abreast(before["backup"], "restore-record"))
         self.wait_serving(lab)
         self.assertEqual(number(), 2)
 
@@ -74,10 +69,10 @@ class DisksWithoutRecord(PowerCutTest):
         self.assertEqual(number(), 2)
         lab.fault("kill all")
         before_revival(lab)
-        for words in (f"wipe {before['primary']}", *faults, "restart"):
+        for words in (f"wipe {before['primary']},k", *faults, "restart"):
             lab.fault(words)
         for machine in "ab":
-            lab.wait_for("the note", lambda now: "restore-record" in note_of(now, machine), 20)
+            lab.wait_for("the note", lambda now: "abreast restore" in note_of(now, machine), 20)
         refused = lab.abreast(before["backup"], "restore-record")
         self.assertEqual(refused.returncode, 1)
         self.assertIn("--revive", refused.stderr)
@@ -98,7 +93,7 @@ class DisksWithoutRecord(PowerCutTest):
     def test_a_copy_from_before_a_revival_does_not_serve_afterwards(self):
         put_back = []
         lab = self.revive_the_old_backups_disk(before_revival=lambda lab: put_back.append(self.copy_disk(lab, "b")))
-        time.sleep(1)  # for a touch of the record, which says how far each disk has come
+        time.sleep(1)  # for the keeper to note how far the pair has come
         for words in ("kill all", "wipe a"):
             lab.fault(words)
         put_back[0]()
@@ -118,17 +113,15 @@ class DisksWithoutRecord(PowerCutTest):
         lab.fault("restart")
         self.assertEqual(number(), 2)
 
-    def test_a_revival_on_the_spare_finds_a_disk_that_the_record_no_longer_names(self):
+    def test_a_revival_on_the_spare_finds_the_disk_of_another_seat(self):
         lab, number = self.start_counter(spares=1)
         self.assertEqual(number(), 1)
         wait_steady(lab)
         before = lab.status()
         [spare] = set("abc") - {before["primary"], before["backup"]}
-        lab.fault(f"kill {before['primary']},{spare}")
-        self.assertEqual(number(), 2)
-        for words in (f"kill {before['backup']}", f"wipe {before['backup']}", "restart"):
+        for words in ("kill all", f"wipe {before['backup']}", f"wipe {spare}", "restart"):
             lab.fault(words)
-        self.wait_for_advice(lab, spare)
+        self.wait_for_advice(lab, before["primary"])
         revival = lab.abreast(spare, *REVIVE)
         self.assert_succeeds(revival)
         self.assertRegex(revival.stdout, f"The latest of those is {before['primary']}'s: .* UTC")

@@ -54,7 +54,8 @@ class Failover(SystemTest):
         [spare] = set(first["machines"]) - {first["primary"], first["backup"]}
         with Load(lab, connections=200, rate=2000, hw_share=0.01, trickle=20):
             lab.kill("primary")
-            self.assertEqual(lab.wait_protected()["backup"], spare)
+            self.assertEqual(lab.wait_paired()["backup"], spare)
+            lab.restart()
             time.sleep(1)
             self.assertEqual(lab.kill("primary")["primary"], spare)
             time.sleep(1)

@@ -175,7 +175,7 @@ class LostState(FaultTest):
         self.assertEqual(self.ask_redis(lab, "INCR", "paid"), "1")
         for words in ("kill primary", "restart"):
             lab.fault(words)
-        lab.wait_for("a note for the operator", self.asks_for_an_operator)
+        lab.wait_for("a verdict", lambda now: now["serving"] or self.asks_for_an_operator(now))
         self.assertIn(answer := self.ask_redis(lab, "INCR", "paid"), ("", "2"))
         with self.known_bug(81):
             self.assertEqual(answer, "2")
@@ -207,13 +207,24 @@ class LostState(FaultTest):
             lab.fault(words)
         self.assert_waits_for_an_operator(lab)
 
-    def test_a_dropped_backup_does_not_serve_its_old_state(self):
+    def test_a_dropped_backup_serves_once_it_has_caught_up_from_the_keeper(self):
+        lab = self.start_lab()
+        with self.load_through_an_outage(lab):
+            before = lab.status()
+            lab.fault("pause b")
+            lab.wait_new_epoch(before)
+            time.sleep(0.5)
+            for words in ("kill a", "resume"):
+                lab.fault(words)
+            self.assertEqual(lab.restart()["primary"], "b")
+
+    def test_and_without_that_does_not_serve_its_old_state(self):
         lab = self.start_lab()
         with self.load(lab):
             before = lab.status()
             lab.fault("pause b")
             lab.wait_new_epoch(before)
             time.sleep(0.5)
-        for words in ("kill a", "resume", "restart"):
+        for words in ("kill a,keeper", "restart", "resume"):
             lab.fault(words)
         self.assert_waits_for_an_operator(lab)

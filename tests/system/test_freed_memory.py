@@ -65,7 +65,7 @@ class FreedMemory(SystemTest):
         )
 
     def test_a_warm_spare_does_and_is_still_a_true_copy(self):
-        self.start(spares=1)
+        self.start(spares=1, keeper=True)
         machines = self.lab.wait_warm()["machines"]
         (spare,) = (name for name, status in machines.items() if status["role"] == "spare")
         most = self.held_bytes(spare) + ROAMINGS * MIB // 2
@@ -115,7 +115,7 @@ class FreedMemory(SystemTest):
             self.lab.wait_for(f"{machine} to free its page tables", are_small, tables_go_within_s)
 
     def test_addresses_that_it_has_left_cost_nothing(self):
-        self.start(spares=1)
+        self.start(spares=1, keeper=True)
         self.stride()
         for count in (1, 2):  # The spare's copy is still a true one.
             self.lab.wait_protected()

@@ -96,11 +96,6 @@ class OneLargeWrite(VolumeTest):
         self.lab.kill("primary")
         self.assertEqual(server("hash(kept[1:])"), digest)
 
-    def test_unless_the_operator_would_rather_go_alone(self):
-        options = THIN_LINK | {"set": [*THIN_LINK["set"], "service.when_overloaded=alone"]}
-        before, after, _ = self.write("kept = os.urandom(1 << 20) * 200", **options)
-        self.assertGreater(after["epoch"], before["epoch"])
-
     def test_a_long_request_costs_no_copy_in_periodic_mode(self):
         before, after, _ = self.write("kept = bytearray(512 << 20)", mode="periodic")
         self.assertEqual(copies(after), copies(before))

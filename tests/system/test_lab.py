@@ -95,6 +95,7 @@ class Commands(SystemTest):
         words = [
             *f"init --out {self.folder}/files --service lab --address {SERVICE_ADDRESS}".split(),
             *f"--interface {FRONT} --machine a={address('a', LINK)}".split(),
+            f"--keeper=k={ours['service']['keeper']}",
             *(f"--etcd={endpoint}" for endpoint in ours["arbiter"]["endpoints"]),
         ]
         subprocess.run([built("abreast"), *words, "--", *ours["guest"]["command"]], check=True)

@@ -91,7 +91,7 @@ class Shortages(LastCopyTest):
         with State.edit(lab.layout) as state:
             if leaves_no_stack:
                 state.nodes["a"].environment["GLIBC_TUNABLES"] = "glibc.pthread.stack_cache_size=0"
-            power.restart(state, ["a"])
+            power.restart(state, ["a", "k"])
         lab.wait_for("the service", lambda now: now["serving"])
         self.client = self.connect(lab, timeout_s=10)
         return lab, Path("/proc", str(lab.state().nodes["a"].process[0]))

@@ -4,6 +4,7 @@ import contextlib
 import select
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from lab import power
 from lab.layout import MEMBERS
@@ -12,8 +13,9 @@ from lab.state import State
 from support import ServiceAtFault, obliging
 from support.disks import break_disk, hung_disk
 from support.far_arbiter import FarArbiter
+from support.faults import LEASE_RUNS_OUT_S
 from support.obliging import ask
-from test_power_cuts import CLAIMS_WITHIN_S, SERVES_WITHIN_S, PowerCutTest, is_left_out
+from test_power_cuts import CLAIMS_WITHIN_S, SERVES_WITHIN_S, PowerCutTest
 
 
 class WithoutWrites(FarArbiter):
@@ -30,7 +32,7 @@ class WithoutWrites(FarArbiter):
 
 
 class ForgottenClaim(PowerCutTest):
-    def test_the_loaded_state_serves_once_the_record_is_restored(self):  # bug 221
+    def test_the_loaded_state_serves_though_etcd_forgets_the_record_meanwhile(self):  # bug 221
         def logs():
             return lab.log("a") + lab.log("b")
 
@@ -38,7 +40,7 @@ class ForgottenClaim(PowerCutTest):
         self.assertEqual(count(), 1)
         wait_steady(lab)
         lab.fault("kill all")
-        self.boot(lab, "a", "b")
+        self.boot(lab, "a", "b", "k")
         lab.wait_for("both machines", lambda now: all(now["machines"].values()))
         relays = [WithoutWrites(lab, machine, 0) for machine in "ab"]
         self.boot(lab, *MEMBERS)
@@ -46,8 +48,6 @@ class ForgottenClaim(PowerCutTest):
         lab.fault("wipe arbiter")
         for relay in relays:
             relay.loses = False
-        lab.wait_for("the refusal", lambda _: "must be asked anew" in logs(), SERVES_WITHIN_S)
-        lab.wait_for("the restoration", lambda _: lab.abreast("a", "restore-record").returncode == 0, SERVES_WITHIN_S)
         self.assertEqual(count(), 2)
         self.assertEqual(logs().count("Loading the service"), 1)
 
@@ -65,7 +65,7 @@ class LateDisks(PowerCutTest):
             lab.fault(words)
         put_back()
         with State.edit(lab.layout) as state:
-            power.restart(state, [*MEMBERS, "a"])
+            power.restart(state, [*MEMBERS, "a", "k"])
         try:
             lab.wait_for("the service", lambda status: status["serving"], CLAIMS_WITHIN_S)
         except ServiceAtFault:
@@ -82,18 +82,30 @@ class LateDisks(PowerCutTest):
         self.assertFalse(serves)
         self.assert_returns_with_all(lab, count)
 
+    def test_an_operator_can_do_without_a_silent_third_seat_and_connections_carry_on(self):
+        lab, number = self.start_counter(spares=1)
+        self.assertEqual(number(), 1)
+        wait_steady(lab)
+        before = lab.status()
+        time.sleep(3)  # until the third seat has freed its tail
+        lab.fault("kill all")
+        self.boot(lab, *MEMBERS, before["primary"], before["backup"])
+        lab.wait_for(
+            "the note",
+            lambda now: any("--without-silent" in (its or {}).get("note", "") for its in now["machines"].values()),
+            20,
+        )
+        self.assert_succeeds(lab.abreast(before["primary"], "restore-record", "--without-silent"))
+        self.assertEqual(number(), 2)
+
     def test_only_a_revival_serves_it_without_that_machine(self):
         lab, count, _ = self.boot_an_old_copy_alone()
         lab.wait_for("the advice", lambda _: "If b is gone for good" in lab.log("a"))
-        self.assertIn("b is silent", lab.abreast("a", "restore-record").stderr)
+        self.assertIn("No answer from", lab.abreast("a", "restore-record").stderr)
         lab.command("abreast", "a", "restore-record", "--revive", "--yes")
         lab.wait_for("the service", lambda status: status["serving"], SERVES_WITHIN_S)
         with self.assertRaises(ConnectionError):
             count()
-
-    def test_or_a_setting_that_ends_the_wait(self):
-        lab, _, _ = self.boot_an_old_copy_alone(set="storage.wait_for_other_disk_ms=4000")
-        lab.wait_for("the service", lambda status: status["serving"], SERVES_WITHIN_S)
 
     def test_nor_does_an_old_copy_serve_beside_an_empty_disk_though_etcd_was_away(self):
         lab, count = self.start_counter()
@@ -101,67 +113,39 @@ class LateDisks(PowerCutTest):
         lab.fault("cut arbiter")
         put_back = self.copy_disk(lab, "a")
         self.assertEqual(count(), 1)
+        time.sleep(1.5)  # for the keeper to note how far the pair has come
         for words in ("kill all", "wipe b", "heal"):
             lab.fault(words)
         put_back()
-        with self.known_bug(211):
-            self.assert_never_serves(lab)
-
-    def test_at_least_if_the_copy_shows_that_etcd_was_away(self):
-        lab, count = self.start_counter()
-        wait_steady(lab)
-        lab.fault("cut arbiter")
-        lab.wait_for("the outage", lambda now: now["machines"]["a"]["arbiter_silent_ms"] > 2000)
-        self.assertEqual(count(), 1)
-        with hung_disk(lab, "a"):
-            put_back = self.copy_disk(lab, "a")
-        self.assertEqual(count(), 2)
-        for words in ("kill all", "wipe b", "heal"):
-            lab.fault(words)
-        put_back()
-        lab.fault("restart")
-        status = lab.wait_for("a verdict", lambda now: now["serving"] or "etcd was away" in lab.log("a"), 20)
-        self.assertFalse(status["serving"])
-        lab.fault("kill b")
+        self.assert_never_serves(lab)
         lab.command("abreast", "a", "restore-record", "--revive", "--yes")
         lab.wait_for("the service", lambda now: now["serving"], SERVES_WITHIN_S)
 
-    def assert_answers_wait_for_etcd(self, lab, sole):
-        """Or that disk could lose them, and nothing would show it."""
-        lab.wait_for("the strike", lambda now: now["serving"] and now["storage"]["disks_that_count"] == [sole])
+    def test_no_answer_leaves_a_lone_replica_without_etcd(self):
+        lab, _ = self.start_counter()
+        lab.kill("b")
         client = self.connect(lab, timeout_s=30)
         self.assertEqual(ask(client, "next(numbers)"), 1)
         lab.fault("cut arbiter")
+        time.sleep(LEASE_RUNS_OUT_S)
         client.sendall(b"next(numbers)")
         self.assertFalse(select.select([client], [], [], 0.5)[0])
         lab.fault("heal")
         self.assertEqual(client.recv(100), b"2")
 
-    def test_no_answer_leaves_a_lone_replica_that_etcd_has_not_heard_of(self):
-        lab, _ = self.start_counter()
-        lab.fault("kill b")
-        self.assert_answers_wait_for_etcd(lab, "a")
-
-    def test_nor_a_pair_of_which_only_the_backups_disk_counts(self):
-        lab, _ = self.start_counter()
-        before = lab.status()
-        break_disk(lab, before["primary"])
-        self.assert_answers_wait_for_etcd(lab, before["backup"])
-
-    def test_so_a_sole_disk_that_has_lost_only_its_last_answer_does_not_serve(self):
+    def test_a_sole_disk_that_has_lost_its_last_answer_gets_it_back_from_the_keeper(self):
         lab, count = self.start_counter()
         break_disk(lab, "b")
-        lab.wait_for("the strike", lambda now: is_left_out("b", now))
+        lab.wait_for("the keeper", lambda now: count() and now["keeper"] == "k")
         with hung_disk(lab, "a"):
             put_back = self.copy_disk(lab, "a")
-        self.assertEqual(count(), 1)
+        told = count()
         lab.fault("kill all")
         put_back()
         lab.fault("restart")
-        status = lab.wait_for("a verdict", lambda now: now["serving"] or "has lost checkpoints" in lab.log("a"), 20)
-        self.assertFalse(status["serving"])
+        self.assertEqual(count(), told + 1)
 
-    def test_but_a_whole_one_does_though_etcd_was_slow_and_the_other_had_only_just_gone(self):  # bug 998
+    def test_a_whole_one_serves_though_etcd_was_slow_and_the_other_had_only_just_gone(self):  # bug 998
         lab, count = self.start_counter()
         wait_steady(lab)
         FarArbiter(lab, "a", round_trip_s=0.2)
@@ -188,20 +172,20 @@ class LateDisks(PowerCutTest):
             lab.fault(words)
         return lab, count, before["backup"]
 
-    def assert_stays_down(self, lab):
-        with self.assertRaises(ServiceAtFault):
-            lab.wait_for("the service", lambda status: status["serving"], CLAIMS_WITHIN_S)
+    def assert_no_old_answer(self, lab, count, latest):
+        """Whether or not those that are up can serve yet, the next answer follows the latest."""
+        with ThreadPoolExecutor() as pool:
+            answer = pool.submit(count)
+            wait([answer], CLAIMS_WITHIN_S)
+            lab.fault("restart")
+            self.assertEqual(answer.result(), latest + 1)
 
-    def test_a_struck_disk_waits_though_etcd_has_forgotten_the_strike(self):
-        lab, _, stale = self.leave_the_backup_behind("kill")
-        with State.edit(lab.layout) as state:
-            power.restart(state, [stale])
-        self.assert_stays_down(lab)
-        lab.fault("restart")
-        lab.wait_for("the news", lambda _: "etcd has been rolled back" in lab.log(stale), SERVES_WITHIN_S)
-        self.assertNotIn("Serving from", lab.log(stale))
+    def test_a_disk_that_was_left_behind_does_not_serve_though_etcd_has_forgotten_that(self):
+        lab, count, stale = self.leave_the_backup_behind("kill")
+        self.boot(lab, stale)
+        self.assert_no_old_answer(lab, count, 2)
 
-    def test_and_for_a_late_spare_that_alone_knows_of_the_strike(self):
+    def test_it_waits_for_a_late_spare_that_alone_knows(self):
         lab, count = self.start_counter(spares=1)
         lab.wait_warm(30)
         wait_steady(lab)
@@ -210,37 +194,29 @@ class LateDisks(PowerCutTest):
             lab.fault(words)
         lab.wait_new_epoch(before, SERVES_WITHIN_S)
         self.assertEqual(count(), 1)
-        wait_steady(lab, 30)
+        lab.wait_paired(30)
         for words in ("kill all", f"wipe {before['primary']}", "rollback arbiter"):
             lab.fault(words)
-        self.boot(lab, *MEMBERS, before["primary"], stale := before["backup"])
-        status = lab.wait_for("a verdict", lambda now: now["serving"] or "which is silent" in lab.log(stale), 20)
-        self.assertFalse(status["serving"])
-        lab.fault("restart")
-        lab.wait_for("the news", lambda _: "etcd has been rolled back" in lab.log(stale), SERVES_WITHIN_S)
+        self.boot(lab, *MEMBERS, before["primary"], before["backup"])
+        self.assert_no_old_answer(lab, count, 1)
 
-    def test_also_if_the_disk_that_was_wiped_did_not_count_in_etcds_snapshot(self):
+    def test_also_if_the_disk_that_was_wiped_was_late_in_etcds_snapshot(self):
         lab, count = self.start_counter(spares=1, set="machine.warm_spare=false")
         wait_steady(lab)
         before = lab.status()
         stale, wiped = before["primary"], before["backup"]
-        [spare] = set("abc") - {stale, wiped}
-        lab.wait_for("the spare", lambda _: "Standing by" in lab.log(spare))
         lab.fault(f"slow-disk {wiped}")
-        lab.wait_for("the strike", lambda now: count() and is_left_out(wiped, now), 30)
+        lab.wait_for("the spare to stand in", lambda now: count() and now["keeper"], 30)
         for words in ("snapshot arbiter", "heal"):
             lab.fault(words)
         wait_steady(lab, 30)
         lab.kill(stale)
-        count()
-        wait_steady(lab, 30)
+        told = count()
+        lab.wait_paired(30)
         for words in ("kill all", f"wipe {wiped}", "rollback arbiter"):
             lab.fault(words)
-        with lab.disk(stale) as state:  # as if it had died before it kept the record that lists both disks
-            (state / "records/lab").unlink()
         self.boot(lab, *MEMBERS, stale, wiped)
-        status = lab.wait_for("a verdict", lambda now: now["serving"] or "which is silent" in lab.log(stale), 20)
-        self.assertFalse(status["serving"])
+        self.assert_no_old_answer(lab, count, told)
 
     def go_on_with_only_the_spare_knowing(self, forget):
         """The backup's disk keeps nothing from the primary's death on, and the spare stays off."""
@@ -258,84 +234,65 @@ class LateDisks(PowerCutTest):
             lab.fault(words)
         put_back()
         self.boot(lab, *MEMBERS, before["primary"], before["backup"])
-        return lab, before["primary"]
+        self.assert_no_old_answer(lab, count, 2)
 
     def test_and_for_a_spare_that_a_replica_with_a_failed_disk_may_have_gone_on_with(self):  # bug 960
-        lab, _ = self.go_on_with_only_the_spare_knowing("rollback")
-        why = "may have a later state"
-        status = lab.wait_for("a verdict", lambda now: now["serving"] or why in lab.log("a") + lab.log("b"), 20)
-        self.assertFalse(status["serving"])
+        self.go_on_with_only_the_spare_knowing("rollback")
 
     def test_so_does_the_restoration_of_a_lost_record(self):
-        lab, machine = self.go_on_with_only_the_spare_knowing("wipe")
-        lab.wait_for("two machines", lambda now: len([*filter(None, now["machines"].values())]) == 2)
-        self.assertIn("the pair's spare is silent", lab.abreast(machine, "restore-record").stderr)
+        self.go_on_with_only_the_spare_knowing("wipe")
 
     def go_on_beside_a_hung_disk(self, lab, count, forget, takes_snapshot=True):
-        """The backup's disk hangs as the primary dies. The spare then stays off."""
+        """The backup's disk hangs as the primary dies, so it can't promise. The spare then stays off."""
         self.assertEqual(count(), 1)
         wait_steady(lab)
         before = lab.status()
-        with hung_disk(lab, before["backup"]):
-            if takes_snapshot:
-                lab.fault("snapshot arbiter")
-            lab.fault("kill primary")
-            self.assertEqual(count(), 2)
-            lab.fault("kill all")
-        lab.fault(f"{forget} arbiter")
-        self.boot(lab, *MEMBERS, before["primary"], before["backup"])
-        lab.wait_for("two machines", lambda now: len([*filter(None, now["machines"].values())]) == 2, 20)
-        return before["primary"]
-
-    def assert_awaits_the_spare(self, lab):
-        why = "may have had a later state"
-        status = lab.wait_for("a verdict", lambda now: now["serving"] or why in lab.log("a") + lab.log("b"), 20)
-        self.assertFalse(status["serving"])
+        with ThreadPoolExecutor() as pool:
+            with hung_disk(lab, before["backup"]):
+                if takes_snapshot:
+                    lab.fault("snapshot arbiter")
+                lab.fault("kill primary")
+                answer = pool.submit(count)
+                wait([answer], 3)
+                lab.fault("kill all")
+            lab.fault(f"{forget} arbiter")
+            self.boot(lab, *MEMBERS, before["primary"], before["backup"])
+            time.sleep(CLAIMS_WITHIN_S)
+            lab.fault("restart")
+            self.assertEqual(answer.result(), 2)
+        self.assertEqual(count(), 3)
 
     def test_and_for_a_spare_that_etcds_snapshot_knows_nothing_of(self):  # bug 1100
         lab = self.start_lab(guest=obliging.COMMAND, spares=1, unstarted=True)
         self.boot(lab, *MEMBERS, "a", "b")
-        wait_steady(lab, 30)
+        lab.wait_paired(30)
         lab.fault("snapshot arbiter")
         self.boot(lab, "c")
         lab.wait_warm(30)
-        time.sleep(1.5)
         self.go_on_beside_a_hung_disk(lab, self.connect_counter(lab), "rollback", takes_snapshot=False)
-        self.assert_awaits_the_spare(lab)
 
-    def test_nor_does_an_earlier_spare_vouch_for_its_successor(self):
+    def test_nor_does_an_earlier_spare_vouch_for_its_successor(self):  # bug 1170
         lab = self.start_lab(guest=obliging.COMMAND, spares=2, unstarted=True)
         self.boot(lab, *MEMBERS, "a", "b")
-        wait_steady(lab, 30)
+        lab.wait_paired(30)
         self.boot(lab, "d")
         lab.wait_warm(30)
-        time.sleep(1)  # for it to keep the record
         for words in ("kill d", "snapshot arbiter"):
             lab.fault(words)
         lab.wait_for("its feed to end", lambda now: now["spare"] != "warm", 30)
         self.boot(lab, "c")
-        lab.wait_warm(30)
-        time.sleep(1.5)
-        self.go_on_beside_a_hung_disk(lab, self.connect_counter(lab), "rollback", takes_snapshot=False)
-        self.boot(lab, "d")
-        with self.known_bug(1170):
-            self.assert_stays_down(lab)
-
-    def test_nor_does_a_spare_vouch_whose_disk_was_wiped(self):  # bug 1102
-        lab, count = self.start_counter(spares=1)
-        lab.wait_warm(30)
-        lab.fault("snapshot arbiter")
-        time.sleep(1.5)
-        self.go_on_beside_a_hung_disk(lab, count, "rollback", takes_snapshot=False)
-        [spare] = (name for name, status in lab.status()["machines"].items() if not status)
-        for words in (f"wipe {spare}", "restart"):
+        count = self.connect_counter(lab)
+        before = lab.wait_warm(30)
+        put_back = self.copy_disk(lab, before["backup"])
+        lab.kill("primary")
+        self.assertEqual(count(), 1)
+        for words in ("kill all", "rollback arbiter"):
             lab.fault(words)
-        lab.wait_for("the spare", lambda now: now["serving"] or "The service is down" in lab.log(spare), 20)
-        for words in (f"kill {spare}", "restart"):  # nor once it has kept etcd's record
-            lab.fault(words)
-        self.assert_stays_down(lab)
+        put_back()
+        self.boot(lab, *MEMBERS, "a", "b", "d")
+        self.assert_no_old_answer(lab, count, 1)
 
-    def test_but_one_that_has_its_disk_does_after_an_outage_of_etcd(self):
+    def test_the_disks_serve_after_an_outage_of_etcd(self):
         lab, count = self.start_counter(spares=1)
         lab.wait_warm(30)
         wait_steady(lab)
@@ -350,22 +307,17 @@ class LateDisks(PowerCutTest):
         lab, count = self.start_counter(spares=1)
         lab.wait_warm(30)
         self.go_on_beside_a_hung_disk(lab, count, "rollback")
-        with self.known_bug(960):
-            self.assert_stays_down(lab)
 
     def test_and_by_a_restoration_though_it_was_cold(self):
         lab, count = self.start_counter(spares=1, set="machine.warm_spare=false")
-        machine = self.go_on_beside_a_hung_disk(lab, count, "wipe")
-        with self.known_bug(960):
-            self.assertNotEqual(lab.abreast(machine, "restore-record").returncode, 0)
+        self.go_on_beside_a_hung_disk(lab, count, "wipe")
 
     def lose_a_replica_with_etcd(self, role, beforehand=lambda lab: None):
-        """The other waits for that machine, and then nothing is lost. Gives the lab, and the other."""
+        """The other goes on with the keeper once etcd is back."""
         lab, count = self.start_counter()
         self.assertEqual((count(), count()), (1, 2))
         wait_steady(lab)
         before = lab.status()
-        [other] = {"a", "b"} - {before[role]}
         lab.fault("kill arbiter")
         beforehand(lab)
         for words in (f"kill {before[role]}", "heal"):
@@ -373,17 +325,17 @@ class LateDisks(PowerCutTest):
         time.sleep(2)  # a shorter gap is taken to hide nothing
         with State.edit(lab.layout) as state:
             power.restart(state, MEMBERS)
-        lab.wait_for("the wait", lambda now: "out of touch" in now["machines"][other]["note"], 30)
-        self.assert_returns_with_all(lab, count)
-        return lab, other
+        self.assertEqual(count(), 3)
+        lab.restart(30)
+        self.assertEqual(count(), 4)
 
-    def test_a_backup_that_missed_a_restart_of_etcd_waits_for_its_partners_disk(self):
+    def test_a_backup_that_missed_a_restart_of_etcd_goes_on_with_the_keeper(self):
         self.lose_a_replica_with_etcd("primary")
 
     def test_and_so_does_a_primary(self):
         self.lose_a_replica_with_etcd("backup")
 
-    def test_and_gives_way_if_that_disk_is_later(self):
+    def test_also_if_the_dead_primarys_disk_is_later(self):
         def part(lab):
             def is_ahead(status):
                 primary, backup = (status["machines"][before[role]] for role in ("primary", "backup"))
@@ -396,5 +348,4 @@ class LateDisks(PowerCutTest):
             silent_ms = before["machines"][before["backup"]]["arbiter_silent_ms"]
             lab.wait_for("a checkpoint that the backup lacks", is_ahead, 30)
 
-        lab, backup = self.lose_a_replica_with_etcd("primary", part)
-        lab.wait_for("the backup to give way", lambda _: "which had a later state" in lab.log(backup))
+        self.lose_a_replica_with_etcd("primary", part)

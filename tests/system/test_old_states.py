@@ -1,7 +1,7 @@
 """Neither a member of etcd that has gone astray nor an operator's command brings back an old state."""
 
-import json
 import os
+import select
 import shutil
 import time
 from pathlib import Path
@@ -10,6 +10,7 @@ from lab import arbiter, power, processes
 from lab.layout import ARBITER, LINK, MEMBERS, address
 from lab.single_faults import wait_steady
 from lab.state import State
+from lab.status import is_paired
 from support.far_arbiter import FarArbiter
 from support.faults import FaultTest
 
@@ -39,6 +40,12 @@ class CounterTest(FaultTest):
 
     def wait_record_lost(self, lab, machine):
         lab.wait_for("the loss", lambda now: (now["machines"][machine] or {}).get("record_lost"))
+
+    def assert_no_old_answer(self, client, latest):
+        """Clients may have to wait, but whoever answers goes on from `latest`."""
+        client.sendall(b"\n")
+        if select.select([client], [], [], 5)[0]:
+            self.assertEqual(int(client.recv(100)), latest + 1)
 
     def assert_refused(self, result, reason):
         self.assertEqual(result.returncode, 1, result.stdout)
@@ -134,13 +141,10 @@ class Members(CounterTest):
         time.sleep(2)
         for words in (f"pause {new},etcd3", "heal", f"cut {new},etcd3", "resume"):
             lab.fault(words)
-        lab.wait_for("the note", lambda now: "out of touch" in now["machines"][old]["note"], 20)
-        self.assert_silent(lab, 1)
+        client.sendall(b"\n")
+        time.sleep(3)
         lab.fault("heal")
-        lab.wait_for("the news", lambda now: "out of touch" not in now["machines"][old]["note"])
-        machines = lab.status()["machines"]
-        self.assertFalse(machines[old]["serving"])
-        self.assertEqual(machines[new]["guest_pid"], before["machines"][new]["guest_pid"])
+        self.assertEqual(int(client.recv(100)), 2)
 
     def test_a_backup_that_wakes_after_a_rollback_asks_the_spare_that_has_taken_its_place(self):
         lab, client = self.start_counter(spares=1)
@@ -148,13 +152,12 @@ class Members(CounterTest):
         [spare] = set(before["machines"]) - {before["primary"], before["backup"]}
         for words in ("cut arbiter", "snapshot arbiter", "pause backup", "heal"):
             lab.fault(words)
-        lab.wait_for("the spare to join", lambda now: now["backup"] == spare and now["protected"], 20)
+        lab.wait_for("the spare to join", lambda now: now["backup"] == spare and is_paired(now), 20)
         self.assertEqual(count(client), 1)
         self.assert_succeeds(lab.run_on(spare, ["ip", "link", "set", ARBITER, "down"]))
         for words in (f"kill {before['primary']}", "rollback arbiter", "resume"):
             lab.fault(words)
-        self.wait_record_lost(lab, before["backup"])
-        self.assertFalse(lab.status()["machines"][before["backup"]]["serving"])
+        self.assert_no_old_answer(client, 1)
 
     def test_a_backup_that_wakes_after_a_rollback_asks_its_primary(self):
         lab, client = self.start_counter()
@@ -164,10 +167,7 @@ class Members(CounterTest):
         lab.wait_new_epoch(before)
         self.assertEqual(count(client), 1)
         lab.fault("rollback arbiter")
-        self.wait_record_lost(lab, before["primary"])
         lab.fault("resume")
-        self.wait_record_lost(lab, before["backup"])
-        self.assert_succeeds(lab.abreast(before["primary"], "restore-record"))
         self.assertEqual(count(client), 2)
         lab.wait_protected()
 
@@ -185,16 +185,13 @@ class Members(CounterTest):
             lab.fault(words)
         lab.wait_for("the spare", lambda now: (now["machines"][old] or {}).get("epoch"))
         lab.fault("resume")
-        self.wait_record_lost(lab, before["backup"])
-        self.assert_silent(lab, 1)
+        self.assertEqual(count(client), 2)
 
-    def test_a_fleets_stale_primary_heeds_what_a_spare_has_kept_from_a_warm_copy(self):
-        lab = self.start_lab(pairs=1, spares=1)
-        [spare] = lab.status()["spares"]
-        lab.wait_for("the copy", lambda _: "This spare is warm" in lab.log(spare), 30)
-        lab.fault("kill pair1:backup")
-        lab.wait_for("the spare", lambda now: now["pairs"]["pair1"]["backup"] == spare, 30)
-        before = lab.wait_protected()
+    def test_a_fleets_stale_primary_does_not_return_with_a_rolled_back_record(self):
+        lab = self.start_lab(pairs=1, spares=1, guest=["/usr/bin/python3", "-c", COUNTER])
+        client = self.connect(lab, timeout_s=20, port=7000)
+        wait_steady(lab)
+        before = lab.status()
         stale = before["primary"]
 
         def block(verb):
@@ -207,37 +204,13 @@ class Members(CounterTest):
             lab.fault(words)
         block("add")
         lab.fault("heal")
-        lab.wait_new_epoch(before, 20)
-        kept = lab.state_folder(spare) / "records/pair1"
-        epoch = f'"epoch":{before["epoch"] + 1},'
-        lab.wait_for("the disk", lambda _: kept.exists() and epoch in kept.read_text())
-        for words in (f"kill {spare}", "rollback arbiter"):
+        after = lab.wait_new_epoch(before, 20)
+        self.assertEqual(count(client), 1)
+        for words in (f"kill {after['primary']}", "rollback arbiter"):
             lab.fault(words)
-        with State.edit(lab.layout) as state:
-            power.restart(state, [spare])
-        lab.wait_for("the notice", lambda _: "has been told so" in lab.log(spare), 20)
         block("del")
         lab.fault("resume")
-        self.wait_record_lost(lab, stale)
-        self.assertFalse(lab.status()["serving"])
-
-    def test_but_a_spare_takes_its_notice_back_if_the_earlier_record_is_in_use(self):
-        lab = self.start_lab(pairs=1, spares=1)
-        [spare], primary = lab.status()["spares"], lab.status()["primary"]
-        its = lab.state_folder(primary) / "records/pair1"
-        lab.wait_for("the disk", lambda _: its.exists())
-        lab.stop(spare)
-        # As after a revival that knew nothing of this machine's last epoch.
-        later = json.loads(its.read_text().splitlines()[0]) | {"epoch": 9, "backup": None}
-        later["primary"]["name"] = spare
-        with lab.disk(spare) as folder:
-            (folder / "records").mkdir(exist_ok=True)
-            (folder / "records/pair1").write_text(json.dumps(later))
-        lab.fault("restart")
-        lab.wait_for("its second thought", lambda _: "taken back" in lab.log(spare), 30)
-        before = lab.wait_protected()
-        lab.fault("kill pair1:primary,arbiter-leader")
-        self.assertEqual(lab.wait_new_epoch(before, 20)["primary"], before["backup"])
+        self.assert_no_old_answer(client, 1)
 
     def restore_by_etcdctl_while_the_backup_sleeps(self, extra_sleep_s):
         lab, client = self.start_counter()
@@ -261,22 +234,18 @@ class Members(CounterTest):
         with State.edit(lab.layout) as state:
             power.restart(state, MEMBERS)
         lab.fault("resume")
-        return lab, stale
+        return client
 
-    def test_a_backup_that_wakes_notices_that_etcd_was_restored_by_etcdctl(self):
-        lab, stale = self.restore_by_etcdctl_while_the_backup_sleeps(extra_sleep_s=1)
-        self.wait_record_lost(lab, stale)
-        self.assert_silent(lab, 1)
+    def test_a_backup_that_wakes_after_etcdctl_has_restored_etcd_first_catches_up(self):
+        self.assertEqual(count(self.restore_by_etcdctl_while_the_backup_sleeps(extra_sleep_s=1)), 2)
 
     def test_however_briefly_it_has_slept(self):
         """That takes under a second only now and then."""
-        lab, _ = self.restore_by_etcdctl_while_the_backup_sleeps(extra_sleep_s=0)
-        time.sleep(4)
-        self.assertFalse(lab.status()["serving"])
+        self.assertEqual(count(self.restore_by_etcdctl_while_the_backup_sleeps(extra_sleep_s=0)), 2)
 
 
 class HiddenMembers(CounterTest):
-    def test_are_named_by_the_status_and_refused_by_create_and_bar_no_prompt_takeover(self):
+    def test_are_refused_by_create_and_bar_no_prompt_takeover(self):
         lab = self.start_lab(
             guest=["/usr/bin/python3", "-c", COUNTER],
             set=f'arbiter.endpoints=["{arbiter.client_url("etcd1", False)}"]',
@@ -290,8 +259,6 @@ class HiddenMembers(CounterTest):
         self.assert_refused(lab.abreast("a", *AFRESH), "hides some of etcd's members")
         lab.kill("backup")
         lab.restart()
-        backup = lab.status()["backup"]
-        lab.wait_for("advice", lambda now: "hides some" in " ".join(now["machines"][backup]["advice"]), 20)
         wait_steady(lab)
         lab.kill("primary")
         self.assertEqual(count(client), 2)
@@ -302,20 +269,23 @@ class Commands(CounterTest):
         lab, client = self.start_counter(spares=1)
         [spare] = [name for name, its in lab.status()["machines"].items() if its["role"] == "spare"]
         lab.fault("wipe arbiter")
-        self.wait_record_lost(lab, "a")
-        self.assert_refused(lab.abreast(spare, "create", "--yes"), "is not lost")
+        refusal = lab.abreast(spare, "create", "--yes")
+        self.assertEqual(refusal.returncode, 1)
+        self.assertRegex(refusal.stderr, "is not lost|already")
         self.assertEqual(count(client), 1)
 
     def test_create_finds_a_silent_primary_of_which_it_knows_nothing(self):
         lab, client = self.start_counter()
         self.assertEqual(count(client), 1)
         survivor = lab.kill("b")["primary"]
-        lab.fault("wipe arbiter")
+        for words in ("pause keeper", "wipe arbiter"):
+            lab.fault(words)
         self.wait_record_lost(lab, survivor)
-        lab.fault("restart")
+        for words in ("wipe b", "restart"):
+            lab.fault(words)
         self.assert_silent(lab, 1)
         self.assert_refused(lab.abreast("b", "create", "--yes"), f"{survivor} is alive")
-        self.assert_succeeds(lab.abreast(survivor, "restore-record"))
+        lab.fault("resume")
         self.assertEqual(count(client), 2)
 
     def reboot_and_build_etcd_at_new_addresses(self, survivor_is_told, disk_is_kept):
@@ -411,8 +381,7 @@ class UnansweredEnrolment(CounterTest):
     def test_a_primary_restores_the_record_beside_a_joiner_that_alone_has_read_its_enrolment(self):
         lab, client = self.start_counter()
         self.assertEqual(count(client), 1)
-        before = lab.status()
-        primary, joiner = before["primary"], before["backup"]
+        primary = lab.status()["primary"]
         lab.kill("backup")
 
         def has_enrolled(_=None):
@@ -425,8 +394,5 @@ class UnansweredEnrolment(CounterTest):
         time.sleep(1)  # for the joiner to read it
         lab.fault("wipe arbiter")
         relay.loses_answers = lambda: False
-        for machine in primary, joiner:
-            self.wait_record_lost(lab, machine)
-        lab.output_of(primary, "restore-record")
         lab.wait_protected(30)
         self.assertEqual(count(client), 2)

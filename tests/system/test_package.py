@@ -97,11 +97,13 @@ class Unit(SystemTest):
         # "log" makes it an error, rather than a slower way, if a capability is missing.
         lab = self.start_lab(unstarted=True, set=['checkpoint.tracking="log"'])
         folder = self.enterContext(tempfile.TemporaryDirectory())
-        a, b = (self.confine(lab, machine, folder) for machine in "ab")
+        a, b, k = (self.confine(lab, machine, folder) for machine in "abk")
         lab.fault("restart")
         for words in ("READY=1\nWATCHDOG_USEC=0", "STATUS=primary, protected"):
             self.hear(a, words)
         a.close()
+        self.hear(k, "STATUS=keeper")
+        k.close()
         before = lab.wait_protected()
         guest = before["machines"]["a"]["guest_pid"]
         self.assertRegex(Path(f"/proc/{guest}/status").read_text(), r"CapPrm:\s0+\n")

@@ -1,4 +1,4 @@
-"""With a warm spare, a wrong verdict on which machine is sick costs time, and never the state."""
+"""A wrong verdict on which machine is sick costs time, and never the state."""
 
 import os
 import signal
@@ -6,6 +6,7 @@ import time
 
 from lab.layout import FRONT, LINK, port
 from lab.single_faults import wait_steady
+from lab.status import is_paired
 from support.faults import FaultTest
 
 
@@ -25,7 +26,7 @@ class PairRule(FaultTest):
             sicken(lab, sick)
 
             def others_have_paired(status):
-                return status["protected"] and sick not in (status["primary"], status["backup"])
+                return is_paired(status) and sick not in (status["primary"], status["backup"])
 
             def alone(status, name):
                 return status["machines"][name]["released_alone_bytes_total"]
@@ -89,30 +90,42 @@ class PairRule(FaultTest):
         self.assert_succeeds(lab.run_on(spare, "nft delete table ip no_etcd".split()))
         lab.wait_warm()
 
-    def test_the_service_goes_on_if_the_whole_link_network_is_dead(self):
-        lab = self.start_lab(spares=1)
+    def test_a_keeper_on_the_arbiters_network_outlasts_the_whole_link_network(self):
+        lab = self.start_lab()
         with self.load(lab):
             wait_steady(lab)
-            before = lab.wait_warm()
+            before = lab.status()
             self.assert_succeeds(lab.run_on("switch", f"ip link set {LINK} down".split()))
-            lab.wait_for("a lone primary", lambda now: now["serving"] and now["epoch"] > before["epoch"])
+            after = lab.wait_new_epoch(before)
             time.sleep(1)
-            self.assertEqual(lab.status()["epoch"], before["epoch"] + 1)
+            self.assertEqual(lab.status()["epoch"], after["epoch"])
 
-    def test_either_replica_goes_on_if_both_other_machines_die(self):
+    def test_beside_a_spare_answers_wait_until_that_network_is_back(self):
+        lab = self.start_lab(spares=1)
+        with self.load_through_an_outage(lab):
+            wait_steady(lab)
+            self.assert_succeeds(lab.run_on("switch", f"ip link set {LINK} down".split()))
+            self.assert_silent(lab)
+            self.assert_succeeds(lab.run_on("switch", f"ip link set {LINK} up".split()))
+            lab.wait_protected()
+
+    def test_either_replica_keeps_the_state_and_is_silent_if_both_other_machines_die(self):
         for role in ("primary", "backup"):
-            lab = self.start_lab(spares=1)
-            with self.load(lab):
+            lab = self.start_lab(spares=1, storage=None)
+            with self.load_through_an_outage(lab):
                 wait_steady(lab)
                 before = lab.wait_warm()
                 lab.fault("kill " + ",".join(set(before["machines"]) - {before[role]}))
-                self.assertEqual(lab.wait_new_epoch(before)["primary"], before[role])
-                time.sleep(1)
+                self.assert_silent(lab)
+                after = lab.restart(30)
+                self.assertEqual(after["primary"], before[role])
+                self.assertEqual(after["guest_pid"], before["machines"][before[role]]["guest_pid"])
+            lab.command("down")
 
     def test_a_backup_that_is_asked_to_stop_keeps_the_state_while_the_spare_joins(self):
         self.stop_backup_beside_joiner(storage="none")
 
-    def test_so_does_one_whose_disk_has_been_struck(self):
+    def test_so_does_one_whose_disk_is_slow(self):
         self.stop_backup_beside_joiner(storage=None)
 
     def stop_backup_beside_joiner(self, storage):
@@ -125,7 +138,7 @@ class PairRule(FaultTest):
             if storage is None:
                 time.sleep(8)  # until the spare counts no more, or it would be given the backup's place
                 lab.fault("slow-disk backup")
-                lab.wait_for("a struck disk", lambda now: now["storage"]["disks_that_count"] == [before["primary"]])
+                lab.wait_for("the news", lambda now: now["machines"][before["backup"]]["storage"]["state"] == "slow")
             shaper = f"tc qdisc replace dev {port(spare, LINK)} root tbf rate 1mbit burst 16k limit 64k"
             self.assert_succeeds(lab.run_on("switch", shaper.split()))
             lab.fault("restart")
@@ -137,7 +150,7 @@ class PairRule(FaultTest):
             self.assert_succeeds(lab.run_on("switch", f"tc qdisc del dev {port(spare, LINK)} root".split()))
             lab.wait_for("a takeover", lambda now: now["primary"] in (before["backup"], spare))
             lab.fault("restart")
-            lab.wait_for("a new pair", lambda now: now["protected"] and not now["machines"][before["backup"]])
+            lab.wait_for("a new pair", lambda now: is_paired(now) and not now["machines"][before["backup"]])
 
     def test_a_busy_standby_rejoins_over_a_link_that_takes_time(self):
         lab = self.start_lab(link_rtt=0.4, storage=None, set="service.when_alone=pause")
@@ -171,7 +184,7 @@ class PairRule(FaultTest):
                 self.assertEqual(status["machines"][backup]["guest_pid"], guest)
                 time.sleep(0.5)
 
-    def test_without_storage_it_keeps_even_a_guest_that_is_stuck(self):
+    def test_without_storage_it_keeps_the_state_even_of_a_guest_that_is_stuck(self):
         lab = self.start_lab(storage="none", set="service.when_alone=pause")
         with self.load_through_an_outage(lab):
             wait_steady(lab)
@@ -183,5 +196,4 @@ class PairRule(FaultTest):
             lab.fault("resume")
             lab.wait_for("a takeover", lambda now: now["primary"] == backup)
             lab.fault("restart")
-            status = lab.wait_protected()
-            self.assertEqual(status["machines"][backup]["guest_pid"], before["machines"][backup]["guest_pid"])
+            lab.wait_protected()

@@ -29,6 +29,7 @@ SERVES_WITHIN_S, PROTECTED_WITHIN_S = 15, 30
 CLAIMS_WITHIN_S = 10
 # A replacement that fails is tried again every 30 s.
 REPLACED_WITHIN_S = 100
+NO_STORAGE = {"storage": {"mode": "none", "key_file": STORAGE_KEY}}
 PARTS, PART_BYTES = 48, 1 << 20
 
 
@@ -189,7 +190,7 @@ class Stopping(PowerCutTest):
             saved_on = re.search(r"saved on (\w+) and (\w+)", said).groups()
             self.assertCountEqual(saved_on, (before["primary"], before["backup"]))
             processes.wait_until_gone(running, 10)
-            self.assertEqual(lab.restart(PROTECTED_WITHIN_S)["epoch"], before["epoch"] + 1)
+            self.assertGreater(lab.restart(PROTECTED_WITHIN_S)["epoch"], before["epoch"])
             wait_steady(lab)
 
     @on_cores(4)
@@ -230,8 +231,7 @@ class Stopping(PowerCutTest):
             self.assert_succeeds(lab.abreast("a", "stop", "--yes"))
         for words in ("snapshot arbiter", "wipe arbiter", "restart"):
             lab.fault(words)
-        lab.wait_for("the loss", lambda _: all("the disks have" in lab.log(machine) for machine in "ab"), 20)
-        time.sleep(1)  # for a look at the order
+        wait_steady(lab, PROTECTED_WITHIN_S)
         lab.fault("rollback arbiter")
         wait_steady(lab, PROTECTED_WITHIN_S)
         self.assertEqual((count(), lab.log("a").count("An operator stops")), (2, 1))
@@ -285,6 +285,7 @@ class Upkeep(PowerCutTest):
     def service_each(self, lab, change):
         """Restarts the machines in turn, with `change(machine, settings)` made to each one's file."""
         wait_steady(lab, PROTECTED_WITHIN_S)
+        was_off = lab.status()["storage"]["state"] == "none"
         for machine in "ba":
             running = lab.state().nodes[machine].process
             lab.fault(f"stop {machine}")
@@ -293,7 +294,7 @@ class Upkeep(PowerCutTest):
             change(machine, settings := tomllib.loads(path.read_text()))
             write_toml(path, settings)
             lab.fault("restart")
-            if machine == "b" and settings["storage"]["mode"] == "none":
+            if machine == "b" and (settings["storage"]["mode"] == "none") != was_off:
                 lab.wait_for("the pair", is_as_safe_as_it_gets, PROTECTED_WITHIN_S)
             else:
                 wait_steady(lab, PROTECTED_WITHIN_S)
@@ -352,7 +353,7 @@ class BackupWithoutStorage(PowerCutTest):
         backup = lab.status()["backup"]
         lab.kill("backup")
         path = Path(lab.layout.configuration(backup))
-        write_toml(path, tomllib.loads(path.read_text()) | {"storage": {"mode": "none"}})
+        write_toml(path, tomllib.loads(path.read_text()) | NO_STORAGE)
         lab.fault("restart")
         status = lab.wait_for("the pair", is_as_safe_as_it_gets, PROTECTED_WITHIN_S)
         self.assertEqual(count(), 1)
@@ -366,12 +367,12 @@ class BackupWithoutStorage(PowerCutTest):
         self.cut_power(lab, protected=False)
         self.assertEqual((count(), before["protected"]), (2, False))
 
-    def test_it_answers_again_once_that_disk_is_back(self):
-        lab, count, before = self.start()
-        lab.fault("kill primary")
-        lab.wait_for("the note", lambda now: "has no storage" in now["machines"][before["backup"]]["note"])
-        lab.fault("restart")
-        self.assertEqual((count(), lab.status()["storage"]["disks_that_count"]), (2, [before["primary"]]))
+    def test_what_it_answers_meanwhile_outlasts_a_power_cut_on_that_disk_and_the_keepers(self):
+        lab, count, _ = self.start()
+        lab.kill("primary")
+        self.assertEqual(count(), 2)
+        self.cut_power(lab, protected=False)
+        self.assertEqual(count(), 3)
 
     def test_nor_does_a_spare_without_storage_give_that_disk_up(self):
         lab, count = self.start_counter(spares=1)
@@ -380,7 +381,7 @@ class BackupWithoutStorage(PowerCutTest):
         others = set("abc") - {storing}
         lab.fault(f"kill {','.join(others)}")
         for path in map(Path, map(lab.layout.configuration, others)):
-            write_toml(path, tomllib.loads(path.read_text()) | {"storage": {"mode": "none"}})
+            write_toml(path, tomllib.loads(path.read_text()) | NO_STORAGE)
         lab.fault("restart")
         lab.wait_for("the pair", lambda now: not now["protected"] and is_as_safe_as_it_gets(now), PROTECTED_WITHIN_S)
         self.assertEqual(count(), 1)
@@ -438,14 +439,25 @@ class SlowDisks(PowerCutTest):
 class BadDisks(PowerCutTest):
     cores = 2
 
-    def test_a_disk_that_was_left_behind_waits_for_the_one_that_counts(self):
+    def leave_a_disk_behind(self):
+        """All is off, and only the survivor's disk and the keeper's have the second answer."""
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)
         survivor = lab.kill("backup")["primary"]
         self.assertEqual(count(), 2)
         lab.fault("kill all")
-        put_back = self.copy_disk(lab, survivor)
+        return lab, count, survivor
+
+    def test_a_disk_that_was_left_behind_goes_on_with_the_keepers_tail(self):
+        lab, count, survivor = self.leave_a_disk_behind()
         lab.fault(f"wipe {survivor}")
+        self.assertNotEqual(lab.restart(PROTECTED_WITHIN_S)["primary"], survivor)
+        self.assertEqual(count(), 3)
+
+    def test_and_without_that_waits_for_the_disk_that_counts(self):
+        lab, count, survivor = self.leave_a_disk_behind()
+        put_back = self.copy_disk(lab, survivor)
+        lab.fault(f"wipe {survivor},k")
         self.assert_never_serves(lab)
         lab.fault(f"kill {survivor}")
         put_back()
@@ -453,19 +465,12 @@ class BadDisks(PowerCutTest):
         self.assertEqual(count(), 3)
 
     def test_a_joiner_goes_on_from_its_old_disk_which_is_then_enough(self):
-        lab, count = self.start_counter()
-        self.assertEqual(count(), 1)
-        survivor = lab.kill("backup")["primary"]
+        lab, count, survivor = self.leave_a_disk_behind()
         (joiner,) = set("ab") - {survivor}
-        self.assertEqual(count(), 2)
-        lab.fault("kill all")
-        put_back = self.copy_disk(lab, survivor)
-        lab.fault(f"wipe {survivor}")
-        lab.fault("restart")
-        lab.wait_for("the joiner to read its disk", lambda _: "has read its disk" in lab.log(joiner), 60)
-        lab.fault(f"kill {survivor}")
-        put_back()
-        lab.restart(60)
+        for words in (f"slow-disk {survivor}", "restart"):
+            lab.fault(words)
+        lab.wait_for("the joiner to read its disk", lambda _: "has read its disk" in lab.log(joiner), 20)
+        lab.fault("heal")
         self.assertEqual(count(), 3)
         self.assertEqual(lab.wait_protected(60)["machines"][joiner]["storage"]["compactions_total"], 0)
         self.assertEqual(self.cut_power(lab, lambda: lab.fault(f"wipe {survivor}"))["primary"], joiner)
@@ -476,7 +481,7 @@ class BadDisks(PowerCutTest):
         self.assertEqual(count(), 1)
         put_back = [self.copy_disk(lab, machine) for machine in "ab"]
         self.assertEqual(count(), 2)
-        time.sleep(1)  # for a touch of the record, which says how far each disk has come
+        time.sleep(1)  # for the keeper to note how far the pair has come
         lab.fault("kill all")
         for each in put_back:
             each()
@@ -509,24 +514,31 @@ class BadDisks(PowerCutTest):
             kept = lab.state_folder(machine) / "records/lab"
             lab.wait_for("the kept record", lambda _: kept.exists() and "disks" in kept.read_text())
             lab.run_on(machine, ["sync", "--file-system", lab.layout.state_folder(machine)])
-        for words in ("kill a,b", "wipe arbiter", "restart"):
+        for words in ("kill a,b,k", "wipe arbiter"):
             lab.fault(words)
-        lab.wait_for("the machines", lambda status: all(status["machines"].values()))
+        self.assert_create_is_refused_on_b(lab, "a")
+        lab.fault("restart")
+        self.assertEqual(count(), 2)
+
+    def assert_create_is_refused_on_b(self, lab, disk):
+        """Alone it can't bring the service back, which two seats would do by themselves."""
+        self.boot(lab, "b")
+        lab.wait_for("b", lambda status: status["machines"]["b"])
         refusal = lab.abreast("b", "create", "--yes")
         self.assertEqual(refusal.returncode, 1)
-        self.assertRegex(refusal.stderr, "may still be on the disk of a")
+        self.assertRegex(refusal.stderr, f"may still be on the disk of {disk}")
 
     @on_cores(4)
     def test_nor_on_a_machine_that_has_never_seen_the_service(self):
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)
         wait_steady(lab)
-        for words in ("kill a,b", "wipe b", "wipe arbiter", "restart"):
+        for words in ("kill a,b,k", "wipe b", "wipe arbiter"):
             lab.fault(words)
-        lab.wait_for("the machines", lambda now: all(now["machines"].values()) and "the disks have" in lab.log("a"), 20)
-        refusal = lab.abreast("b", "create", "--yes")
-        self.assertEqual(refusal.returncode, 1)
-        self.assertRegex(refusal.stderr, "may still be on the disk of a")
+        self.boot(lab, "a")
+        lab.wait_for("a", lambda status: status["machines"]["a"])
+        time.sleep(2)
+        self.assert_create_is_refused_on_b(lab, "a")
 
     def test_a_wrong_key_gets_a_clear_error_and_harms_nothing(self):
         lab, count = self.start_counter()

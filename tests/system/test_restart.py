@@ -107,7 +107,7 @@ class Restart(RestartTest):
                 while client.sendall(b"1") or client.recv(100):
                     pass
 
-        lab = self.start(obliging.COMMAND, spares=1)
+        lab = self.start(obliging.COMMAND, spares=1, keeper=True)
         before, client = lab.wait_warm(30), self.connect(lab, timeout_s=20)
         [spare] = set("abc") - {before["primary"], before["backup"]}
         lab.fault(f"kill {spare}")
@@ -117,7 +117,7 @@ class Restart(RestartTest):
         self.assertEqual(ask(self.connect(lab, timeout_s=20), "1"), 1)
 
     def test_it_ends_a_hang_of_both_twins_and_the_new_server_is_protected_like_any(self):
-        lab = self.start(obliging.COMMAND, spares=1)
+        lab = self.start(obliging.COMMAND, spares=1, keeper=True)
         client = self.open_ledger(lab)
         self.debit(client, range(20))
         self.assertIsNone(ask(client, "globals().update(lock=threading.Lock())"))
@@ -477,9 +477,9 @@ class WithTheDefaultStorage(RestartTest):
             before = lab.wait_warm(30)
             self.restart(lab)
             events = lab.report(lab.wait_protected(20)["primary"], "history")["events"]
-            self.assertEqual([each["epoch"] for each in events if each["kind"] == "restarted"][-1], before["epoch"] + 1)
+            self.assertEqual(next(each["kind"] for each in events if each["epoch"] > before["epoch"]), "restarted")
 
-    def test_beside_a_disk_that_does_not_count_it_is_refused_and_harms_nothing(self):
+    def test_beside_a_disk_that_is_full_it_keeps_all_that_was_confirmed(self):
         lab = self.start(obliging.COMMAND)
         client = self.open_ledger(lab)
         fill = "cd $STATE_DIRECTORY; for size in 1T 64M 1M 64K 4K 4K; do fallocate -l $size $(mktemp -p .); done"
@@ -490,5 +490,6 @@ class WithTheDefaultStorage(RestartTest):
             return status["storage"]["disks_that_count"] == ["a"]
 
         lab.wait_for("the disk to be struck", is_struck, 60)
-        self.assertIn("The disk of b doesn't count", lab.abreast("a", "restart", "--yes", "--timeout", "20").stderr)
         self.debit(client, range(3))
+        lab.output_of("a", "restart", "--yes", "--timeout", "20")
+        self.assert_debits(self.open_ledger(lab), 3)

@@ -66,14 +66,14 @@ def secrets_of_handshake(connection):
 
 class Revival(FaultTest):
     def revive(self, lab, stale, go_on):
-        """The other replica goes on, and is then lost together with the record. Gives what `go_on` gave."""
+        """The other replica goes on, and is then lost with the keeper and the record. Gives what `go_on` gave."""
         wait_steady(lab)
         before = lab.status()
         machine = before[stale]
         lab.fault(f"pause {machine}")
         survivor = lab.wait_new_epoch(before)["primary"]
         drawn = go_on()
-        for words in (f"kill {survivor}", "wipe arbiter", "resume"):
+        for words in (f"kill {survivor},keeper", "wipe arbiter", "restart", "resume"):
             lab.fault(words)
         lab.wait_for("the note", lambda now: "restore-record" in now["machines"][machine]["note"])
         time.sleep(0.3)

@@ -16,7 +16,7 @@ RANDOM_MEMORY = [*obliging.COMMAND[:-1], "import os; kept = os.urandom(40_000_00
 
 class RoutedNetwork(SystemTest):
     def test_connections_and_full_packets_outlive_the_primary(self):
-        lab = self.start_lab(routed=True, spares=1)
+        lab = self.start_lab(routed=True, spares=1, keeper=True)
         with Load(lab, connections=100, hw_share=0.01), Download(lab, rate_kb=4000):
             before = lab.status()
             lab.fault("kill primary")

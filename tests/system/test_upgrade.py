@@ -41,7 +41,7 @@ class Upgrades(DeployTest):
         lab.wait_for("a refusal", lambda _: "Install next again" in lab.abreast("a", "check").stderr, WAIT_S)
 
     def test_a_new_machine_is_sent_the_old_runtime_and_a_half_done_upgrade_can_be_undone(self):
-        lab = self.start_lab(spares=1)
+        lab = self.start_lab(spares=1, keeper=True)
         spare, backup, primary = upgrades.in_turn(lab.wait_warm(WAIT_S))
         with self.load_through_an_outage(lab, trickle=0):
             upgrades.install(lab, self.next)

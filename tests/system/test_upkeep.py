@@ -66,7 +66,7 @@ class LinkCertificates(UpkeepTest):
     def test_a_survivor_takes_a_joiner_from_a_new_authority(self):
         lab = self.start_lab()
         with self.load(lab):
-            machines.make_certificates(lab.layout, "ab")
+            machines.make_certificates(lab.layout, "abk")
             time.sleep(TAKEN_UP_S)
             self.assertTrue(lab.status()["protected"])
             self.fail_over(lab)
@@ -191,7 +191,7 @@ class Etcd(UpkeepTest):
             self.etcdctl(lab, *words.split())
         Path(file("password")).write_text("first\n")
         login = {"certificate": identity[0], "key": identity[1], "password_file": "password"}
-        for machine in lab.state().machines:
+        for machine in lab.state().hosts:
             change_settings(lab, machine, "arbiter", user="abreast", **login)
         lab.restart(timeout_s=20)
         return lab
@@ -235,7 +235,7 @@ class Etcd(UpkeepTest):
         time.sleep(4)
         refusals = sum(lab.log(member).count("invalid password") for member in MEMBERS)
         # One from each machine in 10 s, and etcd may log it twice.
-        self.assertIn(refusals, range(1, 1 + 4 * (1 + int(time.monotonic() - began) // 10)))
+        self.assertIn(refusals, range(1, 1 + 2 * len(lab.state().hosts) * (1 + int(time.monotonic() - began) // 10)))
 
     def test_a_fleet_stays_protected_as_etcd_takes_a_new_password(self):
         """It shows only where etcd's members are short of processor time."""
@@ -404,16 +404,16 @@ class Etcd(UpkeepTest):
         lab.fault(f"kill {pair['backup']}")
         lab.wait_for("the spare", lambda now: now["pairs"]["pair1"]["backup"] == spare)
 
-    def test_a_backup_that_alone_has_moved_to_a_copy_of_etcd_does_not_take_over_there(self):
+    def test_a_backup_that_alone_has_moved_to_a_copy_of_etcd_makes_no_second_primary(self):
         lab = self.start_lab()
         self.assert_succeeds(lab.run_on("b", ["nft", SHUT_OUT_OLD_ETCD]))
         change_settings(lab, "b", "arbiter", endpoints=[self.start_copy_of_etcd(lab)])
         lab.wait_for("the new endpoint", lambda _: "new settings" in lab.log("b"))
-        time.sleep(1)
-        self.assertFalse(lab.status()["protected"])
-        lab.fault("cut link")
-        time.sleep(3)
-        self.assertNotIn("Taking over", lab.log("b"))
+        with self.load_through_an_outage(lab):
+            time.sleep(1)
+            lab.fault("cut link")
+            time.sleep(3)
+            self.assertEqual([each["serving"] for each in lab.status()["machines"].values()].count(True), 1)
 
 
 class Interfaces(UpkeepTest):

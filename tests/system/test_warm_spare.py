@@ -12,7 +12,7 @@ from support import Load, SystemTest
 
 LOAD = {"connections": 200, "rate": 2000, "hw_share": 0.001, "trickle": 20}
 WARM_JOIN = "The joiner is warm"
-EVICTION = "Taking over in epoch|Pairing anew in epoch"
+EVICTION = "Taking over in epoch|Without a backup in epoch"
 
 
 def stop_until_evicted(lab, loser, survivor):
@@ -29,7 +29,7 @@ class WarmSpare(SystemTest):
     verifies = False
 
     def start_lab(self, **options):
-        return super().start_lab(fill=True, verify=self.verifies, **{"spares": 1} | options)
+        return super().start_lab(fill=True, verify=self.verifies, **{"spares": 1, "keeper": True} | options)
 
     def load(self, lab):
         return Load(lab, **LOAD)
@@ -46,6 +46,11 @@ class WarmSpare(SystemTest):
 
     def wait_for_twin(self, lab):
         return lab.wait_protected(20)
+
+    def take_away(self, lab, action, spare):
+        """Returns once the keeper has its seat, if it had one."""
+        lab.fault(f"{action} {spare}")
+        lab.wait_for("three seats", lambda now: now["protected"] and spare not in [it["name"] for it in now["seats"]], 20)
 
     def wait_for_lost_dials(self):
         """Or one could lose its SYN to each of two failovers, and so break the bound on stalls."""
@@ -88,7 +93,7 @@ class WarmSpare(SystemTest):
         lab = self.start_lab()
         with self.load(lab):
             spare = self.warm_spare(lab)
-            lab.fault(f"pause {spare}")
+            self.take_away(lab, "pause", spare)
             lab.kill("backup")
             lab.restart()
             time.sleep(1)
@@ -108,7 +113,7 @@ class WarmSpare(SystemTest):
                 spare = self.warm_spare(lab)
                 before = lab.status()
                 loser = before[role]
-                lab.fault(f"kill {spare}")
+                self.take_away(lab, "kill", spare)
                 os.kill(stop_until_evicted(lab, loser, before[other]), signal.SIGCONT)
                 lab.wait_for("the standby", lambda now: now["epoch"] > before["epoch"] and now["backup"] == loser)
                 after = self.wait_for_twin(lab)
@@ -161,7 +166,7 @@ class LateNews(SystemTest):
     cores = 4
 
     def test_a_primary_that_finds_its_link_reset_before_it_hears_of_its_eviction_still_joins_as_warm(self):
-        lab = self.start_lab(fill=True, spares=1, set=["service.when_alone=pause"])
+        lab = self.start_lab(fill=True, spares=1, keeper=True, set=["service.when_alone=pause"])
         with Load(lab, **LOAD, max_stall_ms=None):
             before = lab.wait_warm(20)
             [spare] = set(before["machines"]) - {before["primary"], before["backup"]}

@@ -22,7 +22,7 @@ def find_node(state: State, target: str) -> str:
 
 
 def abreast_command(state: State, machine: str, words: list[str]) -> list[str]:
-    if machine not in state.machines or state.mode in BARE_MODES:
+    if machine not in state.hosts or state.mode in BARE_MODES:
         raise LabError(f"`abreast` is not on {machine}.")
     return [os.path.join(state.layout.scratch, "abreast"), *words]
 
@@ -30,7 +30,7 @@ def abreast_command(state: State, machine: str, words: list[str]) -> list[str]:
 def run_on(state: State, node: str, command: list[str]) -> None:
     """Becomes the command. A machine that is off is lent its disk, but a killed one stays silent."""
     layout = state.layout
-    if node not in state.machines:
+    if node not in state.hosts:
         processes.become(layout.inside(node, command), os.environ)
     state, folder = _after_boot(state, node), os.getcwd()
     enter_machine(state, node)

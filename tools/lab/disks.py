@@ -37,14 +37,14 @@ FORMAT = (
 def install(state: State) -> None:
     """Gives each machine an empty disk."""
     layout = state.layout
-    first, *others = map(layout.disk, state.machines)
+    first, *others = map(layout.disk, state.hosts)
     make_empty(state, first)
     for image in others:
         _delete(image)
         processes.run(["cp", "--recursive", "--sparse=always", first, image])
-    for machine in state.machines:
+    for machine in state.hosts:
         os.mkdir(layout.state_folder(machine))
-    delay_syncs(state, state.machines)
+    delay_syncs(state, state.hosts)
 
 
 def _delete(disk: str) -> None:

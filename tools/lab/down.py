@@ -4,7 +4,8 @@ import contextlib
 import os
 import shutil
 
-from lab import LabError, arbiter, disks, processes
+from lab import LabError, arbiter, disks, processes, snapshots
+from lab.layout import KEEPER
 from lab.state import State, locked
 
 
@@ -19,6 +20,7 @@ def down(layout):
             processes.run(["ip", "netns", "delete", layout.namespace(node)])
         for folder in (layout.scratch, layout.file(arbiter.DATA), layout.file(arbiter.SNAPSHOT)):
             shutil.rmtree(folder, ignore_errors=True)
+        processes.run(["rm", "-rf", snapshots.of_disk(layout, KEEPER)])
         with contextlib.suppress(FileNotFoundError):
             os.remove(layout.file("lab.json"))
 

@@ -6,12 +6,13 @@ import os
 import subprocess
 import time
 from pathlib import Path
+from typing import Any
 
 from lab import LabError, ServiceAtFault, margins, processes
 from lab.layout import ROOT, Layout
 from lab.namespaces import entered
 from lab.state import State
-from lab.status import lab_status
+from lab.status import is_paired, lab_status
 
 RUN = os.path.join(ROOT, "run")
 
@@ -75,6 +76,10 @@ class Lab:
 
     def wait_protected(self, timeout_s=10):
         return self.wait_for("protection", lambda status: status["protected"], timeout_s)
+
+    def wait_paired(self, timeout_s: float = 10) -> Any:
+        """Waits for a backup that is in step, though the third seat may be away."""
+        return self.wait_for("a backup in step", is_paired, timeout_s)
 
     def wait_warm(self, timeout_s=10):
         """Waits until the pair is protected, and has a warm spare."""

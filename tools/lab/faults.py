@@ -37,10 +37,12 @@ def nodes_of(state, target):
     service, _, role = target.rpartition(":")
     if role in ("primary", "backup") and service in ("", *state.services):
         return [_require(_roles(state, service), role)]
-    if target in state.machines + state.members:
+    if target in state.hosts + state.members:
         return [target]
     if target == "all":
-        return state.machines + state.members
+        return state.hosts + state.members
+    if target == "keeper" and state.keepers:
+        return state.keepers
     if target == "arbiter" and state.members:
         return state.members
     if target in ("arbiter-leader", "arbiter-member") and state.members:
@@ -85,14 +87,16 @@ def _pause_guest(state, target, find=_guests):
 
 
 def _machines(state, target):
-    machines = state.machines if target == "all" else nodes_of(state, target)
-    if not set(machines) <= set(state.machines):
+    machines = state.hosts if target == "all" else nodes_of(state, target)
+    if not set(machines) <= set(state.hosts):
         raise LabError(f"The target `{target}` is not a machine.")
     return machines
 
 
 def _slow(state, target):
-    for machine in _machines(state, target):
+    for machine in state.machines if target == "all" else _machines(state, target):
+        if machine in state.keepers:
+            raise LabError(f"The target `{target}` has no guest.")
         throttle.start(state, machine)
 
 
@@ -130,7 +134,7 @@ def _stop_all(state):
         giver = processes.start_daemon(lambda: run_on(state, primary, command), state.layout.log("stop"))
         # After a stop that has failed, the machines would never end.
         if os.waitpid(giver[0], 0)[1] == 0:
-            processes.wait_until_gone([state.nodes[machine].process for machine in state.machines])
+            processes.wait_until_gone([state.nodes[machine].process for machine in state.hosts])
 
     primary = _require(_roles(state), "primary")
     command = abreast_command(state, primary, ["stop", "--yes"])
@@ -176,9 +180,9 @@ def _both_ways(these, those, networks):
 
 
 def _paths(state, target):
-    everyone = state.machines + state.members
+    everyone = state.hosts + state.members
     if target == "all":
-        return _both_ways(state.machines, everyone, (LINK, ARBITER))
+        return _both_ways(state.hosts, everyone, (LINK, ARBITER))
     if role := {"clients": "primary", "backup-clients": "backup"}.get(target):
         return _both_ways(nodes_of(state, role), ["clients"], [FRONT])
     if target == "inbound":
@@ -204,27 +208,30 @@ def _mute(state, target):
 
 def _heal(state):
     state.cuts, state.muted = [], []
-    disks.delay_syncs(state, state.machines)
-    disks.fail_writes(state.layout, state.machines, failing=False)
+    disks.delay_syncs(state, state.hosts)
+    disks.fail_writes(state.layout, state.hosts, failing=False)
     switch.apply_cuts(state, stop_losing_arp=True)
 
 
-def _on_arbiter_data(action):
-    def act(state, target):
-        from lab import arbiter
-
-        if nodes_of(state, target) != state.members:
-            raise LabError(f"`{action}` takes only the target `arbiter`.")
-        getattr(arbiter, action)(state)
-
-    return act
-
-
 def _wipe(state, target):
-    if target == "arbiter":
-        _on_arbiter_data("wipe")(state, target)
+    if target == "arbiter" and state.members:
+        from lab import snapshots
+
+        snapshots.wipe_arbiter(state)
     else:
         power.wipe(state, _machines(state, target))
+
+
+def _on_snapshots(action):
+    def act(state, target):
+        from lab import snapshots
+
+        nodes = nodes_of(state, target)
+        if not set(target.split(",")) <= {"arbiter", "keeper", *state.keepers}:
+            raise LabError(f"`{action}` takes only the targets `arbiter`, `keeper` and `keeper,arbiter`.")
+        getattr(snapshots, action)(state, nodes)
+
+    return act
 
 
 WITH_TARGET = {
@@ -243,7 +250,7 @@ WITH_TARGET = {
     "fail-disk": lambda state, target: disks.fail_writes(state.layout, _with_drives(state, target)),
     "respawn": lambda state, target: power.respawn(state, _machines(state, target)),
     "wipe": _wipe,
-    **{action: _on_arbiter_data(action) for action in ("snapshot", "rollback")},
+    **{action: _on_snapshots(action) for action in ("snapshot", "rollback")},
 }
 WITHOUT_TARGET = {
     "restart": _restart,

@@ -11,6 +11,7 @@ NAMESPACES = "/run/netns"
 MACHINE_NAMES = "abcdefghijklmnopqrstuvwxyz"
 # A fleet's machines are m1, m2 and so on. These are as many as the networks have addresses for.
 MOST_PAIRS, MOST_FLEET_MACHINES = 64, 154
+KEEPER = "k"
 MEMBERS = ("etcd1", "etcd2", "etcd3")
 
 PAIRED_MODES = ("lockstep", "periodic")
@@ -34,6 +35,8 @@ def address(node, network):
     """A machine's or an etcd member's address on a network. On the front, only VRRP uses it."""
     if node in MEMBERS:
         return f"198.18.2.{MEMBERS.index(node) + 1}"
+    if node == KEEPER and network == ARBITER:
+        return "198.18.2.9"
     index = int(node[1:]) - 1 if node[1:] else MACHINE_NAMES.index(node)
     if network == FRONT:
         return f"198.18.0.{index + 101}"

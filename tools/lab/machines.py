@@ -9,7 +9,7 @@ from lab import LabError, processes, routed
 from lab.arbiter import client_url
 from lab.layout import ARBITER, BUILD, CLIENT_ADDRESSES, FRONT, LINK, LINK_PORT, MEMBERS, ROOT
 from lab.layout import SERVICE_ADDRESS, SERVICE_PORT, address, built
-from lab.state import Node
+from lab.state import Node, State
 
 SERVICES_FOLDER = "services"
 STORAGE_KEY = "storage.key"
@@ -56,17 +56,30 @@ def make_certificate(layout, name, extensions, signer=()):
     processes.run([*command.split(), *identity, *files, *added, *signer])
 
 
-def make_certificates(layout, nodes):
+def link_address(state: State, machine: str) -> str:
+    """A keeper stands beside the arbiter, and is on no other network."""
+    return f"{address(machine, ARBITER if machine in state.keepers else LINK)}:{LINK_PORT}"
+
+
+def make_certificates(layout, nodes, on_arbiters_network=MEMBERS):
     authority = ["basicConstraints=critical,CA:TRUE", "keyUsage=critical,keyCertSign"]
     make_certificate(layout, "ca", authority)
     for node in nodes:
         extensions = [
             "basicConstraints=critical,CA:FALSE",
             "extendedKeyUsage=serverAuth,clientAuth",
-            f"subjectAltName=DNS:{node},IP:{address(node, ARBITER if node in MEMBERS else LINK)}",
+            f"subjectAltName=DNS:{node},IP:{address(node, ARBITER if node in on_arbiters_network else LINK)}",
         ]
         signer = ["-CA", layout.file("ca.pem"), "-CAkey", layout.file("ca.key")]
         make_certificate(layout, node, extensions, signer)
+
+
+def _keep_only_keepers_keys(settings: dict[str, dict[str, object]]) -> None:
+    for section in set(settings) - {"machine", "fleet", "service", "link", "arbiter", "storage", "timing"}:
+        del settings[section]
+    del settings["storage"]["key_file"]
+    settings["machine"]["role"] = "keeper"
+    settings["service"] = {key: value for key, value in settings["service"].items() if key in ("name", "address")}
 
 
 def _settings(state, options, machine, guest):
@@ -81,7 +94,7 @@ def _settings(state, options, machine, guest):
             "gateway": CLIENT_ADDRESSES[0],
             "mode": options.mode,
         },
-        "link": {"address": f"{address(machine, LINK)}:{LINK_PORT}", **identity},
+        "link": {"address": link_address(state, machine), **identity},
         "arbiter": {
             "endpoints": [client_url(member, options.arbiter_tls) for member in MEMBERS],
             **(identity if options.arbiter_tls else {}),
@@ -94,11 +107,11 @@ def _settings(state, options, machine, guest):
         settings["fleet"] = {"name": "lab", "services": SERVICES_FOLDER}
         del settings["service"]["name"], settings["service"]["address"]
     if options.storage != "none":
-        settings["storage"] = {
-            "mode": options.storage,
-            "folder": os.path.join(layout.state_folder(machine), "store"),
-            "key_file": STORAGE_KEY,
-        }
+        settings["storage"] = {"mode": options.storage, "folder": os.path.join(layout.state_folder(machine), "store")}
+    if options.mode != "solo":
+        settings.setdefault("storage", {"mode": "none"})["key_file"] = STORAGE_KEY
+    for keeper in [] if state.services else state.keepers:
+        settings["service"]["keeper"] = link_address(state, keeper)
     if options.routed:
         routed.configure(settings)
     if options.timing != "default":
@@ -111,6 +124,8 @@ def _settings(state, options, machine, guest):
         settings["checkpoint"] = {"verify": True}
     if options.capture:
         settings["debug"] = {"capture": f"{machine}.pcap"}
+    if machine in state.keepers:
+        _keep_only_keepers_keys(settings)
     for only, section, key, value in options.set:
         if only in ("", machine):
             settings.setdefault(section, {})[key] = value
@@ -131,8 +146,9 @@ def _write_services(state):
     folder = state.layout.file(SERVICES_FOLDER)
     shutil.rmtree(folder, ignore_errors=True)
     os.mkdir(folder)
-    for name, service_address in state.services.items():
-        write_toml(f"{folder}/{name}.toml", {"service": {"address": service_address}})
+    for port, (name, service_address) in enumerate(state.services.items(), LINK_PORT + 1):
+        service = {"address": service_address} | {"keeper": f"{address(each, ARBITER)}:{port}" for each in state.keepers}
+        write_toml(f"{folder}/{name}.toml", {"service": service})
 
 
 def _write_storage_key(layout):
@@ -150,10 +166,9 @@ def replica_nodes(state, options, guest):
         planter = os.path.join(ROOT, "tools/plant")
         processes.run([planter, "--to", program, options.plant, built("abreast")])
     stage(layout, built("libabreast-guest.so"))
-    if options.storage != "none":
-        _write_storage_key(layout)
+    _write_storage_key(layout)
     nodes = {}
-    for machine in state.machines:
+    for machine in state.hosts:
         write_toml(layout.configuration(machine), _settings(state, options, machine, guest))
         command = [program, "run", layout.configuration(machine)]
         nodes[machine] = Node(command, layout.own_folders(machine))

@@ -1,7 +1,7 @@
 """Builds a lab's namespaces and cables. Nothing is made in the caller's own namespace.
 
     clients ── front ── machines ── link0 ── machines
-                           └─────── arbiter ── etcd members
+                           └─────── arbiter ── etcd members, and a keeper
 
 Each network is a bridge in the namespace `switch`. A cable is a veth pair, or a delay line
 between two taps where delay or loss is asked for.
@@ -32,9 +32,9 @@ def build_network(state, options):
     networks = {
         FRONT: ["clients", *state.machines],
         LINK: state.machines,
-        ARBITER: state.machines + state.members,
+        ARBITER: state.hosts + state.members,
     }
-    nodes = ["switch", "clients", *state.machines, *state.members]
+    nodes = ["switch", "clients", *state.hosts, *state.members]
     run_ip(layout, None, [f"netns add {layout.namespace(node)}" for node in nodes])
     for node in nodes:
         tune(layout, node, NO_IPV6)

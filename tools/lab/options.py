@@ -3,7 +3,7 @@
 import argparse
 import tomllib
 
-from lab.layout import BARE_MODES, MACHINE_NAMES, MOST_FLEET_MACHINES, MOST_PAIRS, PAIRED_MODES
+from lab.layout import BARE_MODES, KEEPER, MACHINE_NAMES, MOST_FLEET_MACHINES, MOST_PAIRS, PAIRED_MODES
 
 USUAL_STORAGE = "checkpoint"  # as `abreast init` has it
 
@@ -44,6 +44,7 @@ def parse_options(arguments):
     add("--cores", type=int, default=1, metavar="N", help="for each guest's threads")
     add("--pairs", type=_number(int, MOST_PAIRS), default=0, metavar="N", help="makes it a fleet")
     add("--spares", type=_number(int, MOST_FLEET_MACHINES), default=0, metavar="N")
+    add("--keeper", action=argparse.BooleanOptionalAction, help="by default in a fleet, or without spares")
     add("--link-rtt", type=_number(float, 10_000), default=0, metavar="MS")
     add("--link-mbit", type=_number(float, 1_000_000), default=0, metavar="N")
     add("--machine-pps", type=_number(int, 100_000_000), default=0, metavar="N")
@@ -74,6 +75,8 @@ def parse_options(arguments):
     most = MOST_FLEET_MACHINES - 2 * options.pairs if options.pairs else len(MACHINE_NAMES) - 2
     if options.spares > most:
         parser.error(f"argument --spares: must be from 0 to {most}")
+    if options.keeper and not options.pairs and KEEPER in MACHINE_NAMES[: 2 + options.spares]:
+        parser.error(f"argument --keeper: with so many spares, one is called {KEEPER}")
     if options.pairs and options.mode not in PAIRED_MODES:
         parser.error(f"argument --pairs: needs --mode {' or '.join(PAIRED_MODES)}")
     if options.disk_sync and options.disk == "plain":
@@ -82,5 +85,7 @@ def parse_options(arguments):
     if options.mode not in PAIRED_MODES:
         options.storage = "none"
     options.storage = options.storage or ("none" if options.pairs else USUAL_STORAGE)
+    if options.keeper is None:
+        options.keeper = bool(options.pairs or not options.spares)
     options.guest = arguments[end + 1 :]
     return options

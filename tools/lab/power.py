@@ -29,7 +29,7 @@ def start(state, name, place=None, prepare=lambda: None, finish=lambda: None, re
     def body():
         prepare()
         command = state.pinned(name, node.command)
-        if name in state.machines:
+        if name in state.hosts:
             from lab import mounts, volumes
 
             mounts.enter_machine(state, name)
@@ -72,7 +72,7 @@ def kill(state, names):
     finally:
         disks.cut_power(state.layout, names)
     # Then whatever `lab on` has left running there, which takes longer to find.
-    places = [state.layout.namespace_path(name) for name in names if name in state.machines]
+    places = [state.layout.namespace_path(name) for name in names if name in state.hosts]
     processes.send(processes.in_namespaces(places), signal.SIGKILL)
 
 
@@ -115,7 +115,7 @@ def thaw(state):
 
 def restart(state, names=None):
     """Boots each node that is down. A large process is slow to die, so the wait is the daemon's."""
-    for name in names or state.machines + state.members:
+    for name in names or state.hosts + state.members:
         node = state.nodes[name]
         if not processes.is_alive(node.process):
             node.booting = True

@@ -32,7 +32,8 @@ class State:
     def __init__(self, layout, mode, machines, directory, **saved):
         self.layout = layout
         self.mode = mode
-        self.machines = machines
+        self.machines = machines  # those that run a guest
+        self.keepers = saved.get("keepers", [])
         self.directory = directory  # where `up` was run, which a guest's arguments may rely on
         self.nodes = {name: Node(**fields) for name, fields in saved.get("nodes", {}).items()}
         self.services = saved.get("services", {})  # a fleet's addresses, by name
@@ -51,6 +52,11 @@ class State:
         """Whatever is no machine runs on the clients' cores."""
         cores = self.cores.get(node, self.cores.get("clients"))
         return ["taskset", "--cpu-list", ",".join(map(str, cores)), *command] if cores else command
+
+    @property
+    def hosts(self) -> list[str]:
+        """All that run `abreast`, and have a disk."""
+        return [*self.machines, *self.keepers]
 
     @property
     def members(self):

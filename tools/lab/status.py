@@ -5,6 +5,7 @@ import os
 import select
 import socket
 import time
+from typing import Any
 
 from lab.layout import BARE_MODES, CLIENT_ADDRESSES, SERVICE_ADDRESS
 from lab.namespaces import entered
@@ -13,10 +14,10 @@ ANSWER_TIMEOUT_S = 0.5
 COUNTERS = ("checkpoints_total", "miscompares_total", "connections_tracked", "held_bytes")
 
 
-def ask_machines(state, enough=lambda answers: False):
+def ask_machines(state, enough=lambda answers: False, keepers_too=False):
     """Each machine's own status, or None. Asks all at once, until it has `enough`."""
-    answers = dict.fromkeys(state.machines)
-    running = [machine for machine in state.machines if state.nodes[machine].is_running()]
+    answers = dict.fromkeys(state.hosts if keepers_too else state.machines)
+    running = [machine for machine in answers if state.nodes[machine].is_running()]
     if state.mode in BARE_MODES:
         return answers | {machine: _bare_server_status(state, machine) for machine in running}
 
@@ -96,6 +97,15 @@ def newest(answers, role=None):
     return max(found, key=lambda answer: answer["epoch"] or 0, default={})
 
 
+def is_paired(status: dict[str, Any]) -> bool:
+    """Protected, but that the third seat may be away: all that two living machines can be."""
+    if not status["serving"] or not status["backup"]:
+        return False
+    replicas = [status["machines"].get(status[role]) or {} for role in ("primary", "backup")]
+    is_well = all(each.get("protected") or each.get("obstacle") == "seat_away" for each in replicas)
+    return is_well and replicas[0]["epoch"] == replicas[1]["epoch"] and replicas[1]["role"] == "backup"
+
+
 def is_protected(answers):
     primary = newest(answers, "primary")
     backup = answers.get(primary.get("backup")) or {}
@@ -113,7 +123,8 @@ def of_service(answers, service):
 
 
 def lab_status(state):
-    answers = ask_machines(state)
+    answers = ask_machines(state, keepers_too=True)
+    keepers = {name: answers.pop(name) for name in state.keepers}
     pairs = {
         service: _pair_status(state, of_service(answers, service), address)
         for service, address in state.services.items()
@@ -122,7 +133,15 @@ def lab_status(state):
         status = _fleet_status(pairs, answers)
     else:
         status = _pair_status(state, answers, SERVICE_ADDRESS)
-    return status | {"client_addresses": CLIENT_ADDRESSES, "mode": state.mode, "machines": answers}
+    if len(state.machines) == 2 or pairs:
+        status["protected"] &= all(map(_has_its_seats, keepers.values()))
+    return status | {"client_addresses": CLIENT_ADDRESSES, "mode": state.mode, "machines": answers, "keepers": keepers}
+
+
+def _has_its_seats(keeper: dict[str, Any] | None) -> bool:
+    """The replicas take a moment to miss a keeper that has gone, or has come back empty."""
+    seats = keeper.get("keeps", {"": keeper}).values() if keeper else [None]
+    return all(seat and seat["keeping"]["promised_epoch"] is not None and not seat["note"] for seat in seats)
 
 
 def _fleet_status(pairs, answers):

@@ -8,6 +8,9 @@
 
 namespace abreast::admin {
 
+inline constexpr const char* kNotOnKeeper =
+    "This machine is a keeper, and runs no server. Give that command on a replica.";
+
 // The answer to a command that is refused or fails.
 std::string error_json(const std::string& sentence);
 

@@ -42,6 +42,10 @@ constexpr Plain kPlain[] = {
     {"stored_bytes", "/storage/stored_bytes", "What the store takes of this machine's disk."},
     {"written_bytes_total", "/storage/written_bytes_total", "Written to the store."},
     {"compactions_total", "/storage/compactions_total", "Whole images written to the store."},
+    {"serves_alone", "/serves_alone", "Whether an operator lets one machine answer alone."},
+    {"kept_bytes", "/keeping/stored_bytes", "What this machine keeps of another's commits."},
+    {"kept_limit_bytes", "/keeping/limit_bytes", "The most that it may keep."},
+    {"kept_written_bytes_total", "/keeping/written_bytes_total", "Written as a keeper."},
     {"miscompares_total", "/miscompares_total", "Times that the replicas' streams differed."},
     {"checkpoints_total", "/checkpoints_total", "Checkpoints that the backup confirmed."},
     {"forced_checkpoints_total", "/forced_checkpoints_total", "Those not periodic, nor joins."},
@@ -170,6 +174,18 @@ void add_storage(Families& families, const Json& storage) {
                storage.at("disks_that_count").size());
 }
 
+void add_seats(Families& families, const Json& measures) {
+  for (const char* state : {"idle", "tail", "whole", "failing"}) {
+    families
+        .add("keeping", "1 for what this machine keeps of another's commits.",
+             measures.at("keeping").at("state") == state)
+        .label.push_back({"state", state});
+  }
+  const auto is_there = [](const Json& seat) { return seat.at("heard") && seat.at("counts"); };
+  families.add("other_seats", "How many of the other two seats are heard, and have a vote.",
+               std::ranges::count_if(measures.at("seats"), is_there));
+}
+
 void add_refused_calls(Families& families, const Json& refusals) {
   // One call may have been refused for several reasons. The guest's name for those that it has no
   // room to list is always given, so that an alert can tell a first refusal from a first scrape.
@@ -211,7 +227,8 @@ std::string metrics_text(const Sample& sample) {
   families.add("live", "Whether the main loop answers. If not, the rest is left out.", live);
   if (!live) return families.text();
 
-  for (const char* role : {"primary", "backup", "joining", "standby", "spare", "waiting"}) {
+  for (const char* role :
+       {"primary", "backup", "joining", "standby", "spare", "keeper", "waiting"}) {
     families.add("role", "1 for the role that this machine has.", measures.at("role") == role)
         .label.push_back({"role", role});
   }
@@ -233,6 +250,7 @@ std::string metrics_text(const Sample& sample) {
         .label.push_back({"obstacle", name});
   }
   if (measures.contains("storage")) add_storage(families, measures.at("storage"));
+  if (measures.contains("keeping")) add_seats(families, measures);
   families.add("refused_calls", "Kinds of system call that the server has been refused.",
                measures.at("refused_calls").size());
   // These counts come with the state, so a machine that joins would seem to leap from zero.

@@ -12,9 +12,7 @@ std::vector<std::string> risks_of(const replica::Status& status) {
                     " has all that clients were told. After a power cut, the service can come "
                     "back only from that disk.");
   }
-  if (status.record && status.record->backup && status.spare != replica::Warmth::kWarm) {
-    risks.emplace_back(kRiskOfTwoMachines);
-  }
+  if (status.record && status.record->serves_alone) risks.emplace_back(kRiskOfServingAlone);
   return risks;
 }
 

@@ -11,9 +11,8 @@ namespace abreast::admin {
 inline constexpr const char* kRiskOfNoStorage =
     "Storage is off, so the state is in memory only: a power cut, or the loss of both replicas, "
     "loses all that clients were told. See storage.md.";
-inline constexpr const char* kRiskOfTwoMachines =
-    "Two machines can't tell which of them is at fault. If the sick one goes on alone and is then "
-    "destroyed, the state is lost with it. A warm spare on a third machine prevents that.";
+inline constexpr const char* kRiskOfServingAlone =
+    "No other machine holds the answers that this one gives, so they are lost if it is destroyed.";
 
 // One sentence or two for each. Only a replica knows.
 std::vector<std::string> risks_of(const replica::Status& status);

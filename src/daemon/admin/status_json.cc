@@ -32,6 +32,32 @@ Json storage_fields(const replica::StorageStatus& storage) {
           {"compactions_total", storage.compactions}};
 }
 
+Json seat_fields(const replica::Status& status) {
+  Json seats = Json::array();
+  for (const replica::OtherSeat& seat : status.seats) {
+    seats.push_back({{"name", seat.name},
+                     {"address", seat.address},
+                     {"runs_guest", seat.runs_guest},
+                     {"heard", seat.is_heard},
+                     {"counts", seat.counts}});
+  }
+  return seats;
+}
+
+Json keeping_fields(const MachineStatus& machine) {
+  const store::KeeperStatus& keeping = machine.keeping;
+  const char* state = !keeping.trouble.empty()     ? "failing"
+                      : keeping.holding.is_empty() ? "idle"
+                      : keeping.holding.is_whole   ? "whole"
+                                                   : "tail";
+  return {{"state", state},
+          {"note", keeping.trouble},
+          {"promised_epoch", keeping.promise ? Json(keeping.promise->term.epoch) : Json()},
+          {"stored_bytes", keeping.stored_bytes},
+          {"limit_bytes", machine.keeping_limit_bytes},
+          {"written_bytes_total", keeping.written_bytes}};
+}
+
 Json name_of(replica::Warmth warmth) {
   if (warmth == replica::Warmth::kNone) return {};
   return warmth == replica::Warmth::kWarm ? "warm" : "warming";
@@ -134,8 +160,12 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"epoch", record ? record->epoch : 0},
               {"primary", record ? Json(record->primary.name) : Json()},
               {"backup", record && record->backup ? Json(record->backup->name) : Json()},
-              {"standby", record && record->standby ? Json(record->standby->member.name) : Json()},
+              {"standby", record && record->standby ? Json(record->standby->name) : Json()},
               {"spare", name_of(status.spare)},
+              {"seats", seat_fields(status)},
+              {"keeper", status.keeper.empty() ? Json() : Json(status.keeper)},
+              {"serves_alone", record && record->serves_alone},
+              {"keeping", keeping_fields(machine)},
               {"reason", record ? record->reason : ""},
               {"note", status.note},
               {"resync_done_bytes", machine.resync_done_bytes},
@@ -213,8 +243,7 @@ std::string restoring_json(replica::Restoration restoration) {
   if (restoration == kNoState) {
     return Json{{"error", "This replica never had the service's state."}}.dump();
   }
-  return Json{{"restoring", restoration == kUnderWay || restoration == kAwaitsPartner},
-              {"awaits_partner", restoration == kAwaitsPartner},
+  return Json{{"restoring", restoration == kUnderWay},
               {"may_be_stale", restoration == kNeedsConfirmation}}
       .dump();
 }

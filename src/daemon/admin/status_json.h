@@ -3,6 +3,7 @@
 
 #include "io/launch/guest_process.h"
 #include "protocol/link/status.h"
+#include "protocol/store/holding.h"
 
 namespace abreast::admin {
 
@@ -20,6 +21,8 @@ struct MachineStatus {
   std::vector<std::string> risks;   // beside the service's
   guest::Gauges gauges{};
   guest::Gauge machine_memory;
+  store::KeeperStatus keeping;
+  uint64_t keeping_limit_bytes = 0;
   guest::Gauge disk;
   uint64_t batched_protects = 0;
   uint64_t resync_done_bytes = 0;

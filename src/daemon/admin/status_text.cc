@@ -52,7 +52,31 @@ std::string warmth_of_spare(const Json& status) {
   return status.contains("spare") ? text(status, "spare") : "";
 }
 
+// Empty unless this machine keeps another's commits, or has failed to.
+std::string keeping_line(const Json& status) {
+  const Json keeping = status.value("keeping", Json());
+  if (keeping.is_null() || keeping.at("state") == "idle") return "";
+  if (keeping.at("state") == "failing")
+    return fmt::format("This machine can keep nothing: {}\n", text(keeping, "note"));
+  return fmt::format("This machine keeps {}: {} MiB, of at most {}.\n",
+                     keeping.at("state") == "whole" ? "the whole state" : "the latest changes",
+                     (keeping.at("stored_bytes").get<uint64_t>() + kMib - 1) / kMib,
+                     keeping.at("limit_bytes").get<uint64_t>() / kMib);
+}
+
+std::string state_of_seat(const Json& status, const Json& seat) {
+  if (!seat.at("heard")) return "out of touch";
+  if (seat.at("name") == status.at("keeper")) return "keeping";
+  if (!seat.at("counts")) return "has no vote";
+  return seat.at("runs_guest") && !warmth_of_spare(status).empty() ? warmth_of_spare(status)
+                                                                   : "ready";
+}
+
 std::string own_state(const Json& status) {
+  if (status.at("role") == "keeper") {
+    const Json& state = status.at("keeping").at("state");
+    return state == "idle" ? "ready" : state == "failing" ? "failing" : "keeping";
+  }
   if (status.at("role") == "primary") return status.at("serving") ? "serving" : "paused";
   if (status.at("role") == "backup") return is_in_step(status) ? "in step" : "out of touch";
   if (status.at("role") == "joining") return "resyncing " + resync_bar(status);
@@ -68,6 +92,8 @@ std::string table(const Json& status) {
   const std::string own_role = text(status, "role");
   size_t width = std::max(
       {sizeof "MACHINE", self.size() + sizeof " (this)", primary.size() + 1, backup.size() + 1});
+  const Json seats = status.value("seats", Json::array());
+  for (const Json& seat : seats) width = std::max(width, text(seat, "name").size() + 1);
   auto row = [&](const std::string& machine, const std::string& role, const std::string& state) {
     return fmt::format("{:<{}} {:<9}{}\n", machine, width, role, state);
   };
@@ -85,7 +111,16 @@ std::string table(const Json& status) {
     std::string bar = resync_bar(status);
     rows += bar.empty() ? row("-", "backup", "none") : row("-", "joining", "resyncing " + bar);
   }
-  if (holds_state(status) && !warmth_of_spare(status).empty())
+  bool has_spare = false;
+  for (const Json& seat : seats) {
+    if (seat.at("name") == primary || seat.at("name") == backup) continue;
+    has_spare |= seat.at("runs_guest").get<bool>();
+    const char* role = !seat.at("runs_guest")                    ? "keeper"
+                       : seat.at("name") == status.at("standby") ? "standby"
+                                                                 : "spare";
+    rows += row(text(seat, "name"), role, state_of_seat(status, seat));
+  }
+  if (holds_state(status) && !has_spare && !warmth_of_spare(status).empty())
     rows += row("-", "spare", warmth_of_spare(status));
   return rows.find(own_row) == std::string::npos ? rows + own_row : rows;
 }
@@ -180,7 +215,7 @@ std::string status_text(const Json& status) {
     remarks += waits_line(status);
   }
   if (holds_state(status)) remarks += main_limits(status);
-  remarks += disk_lines(status);
+  remarks += disk_lines(status) + keeping_line(status);
   if (uint64_t dropped = status.value("log_lines_dropped_total", uint64_t{0}) +
                          status.value("guest_log_lines_dropped_total", uint64_t{0})) {
     remarks += fmt::format("A log was stuck or full, and {} lines were dropped.\n", dropped);

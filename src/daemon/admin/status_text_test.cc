@@ -37,7 +37,6 @@ TEST(StatusText, AReplicaSaysWhatTheServiceWouldNotSurvive) {
   replica::Status status{.role = "backup", .is_protected = true};
   auto said = [&] { return status_text(status_of(status, {.name = "b"}, true)); };
   EXPECT_THAT(said(), HasSubstr("At risk: Storage is off"));
-  EXPECT_THAT(said(), HasSubstr("At risk: Two machines can't tell"));
   status.storage = {
       .state = replica::DiskState::kFailing, .note = "It is full.", .disks_that_count = {"a"}};
   EXPECT_THAT(said(), Not(HasSubstr("Storage is off")));
@@ -45,6 +44,26 @@ TEST(StatusText, AReplicaSaysWhatTheServiceWouldNotSurvive) {
               ContainsRegex("This disk: failing.*\nIt is full.\nAt risk: Only the disk of a"));
   status.role = "spare";
   EXPECT_THAT(said(), Not(HasSubstr("At risk")));
+}
+
+TEST(StatusText, TheThirdSeatHasARowOfItsOwn) {
+  replica::Status status{.role = "primary", .serving = true};
+  status.seats = {{.name = "b", .runs_guest = true},
+                  {.name = "etcd-machine", .counts = true, .is_heard = true}};
+  status.keeper = "etcd-machine";
+  EXPECT_THAT(status_text(status_of(status, {.name = "a"}, false)),
+              HasSubstr("b             spare    out of touch\n"
+                        "etcd-machine  keeper   keeping\n"));
+}
+
+TEST(StatusText, AKeeperSaysWhatItKeepsOrWhyItCannot) {
+  MachineStatus machine{.name = "k", .keeping_limit_bytes = 8 << 20};
+  auto said = [&] { return status_text(status_of({.role = "keeper"}, machine, false)); };
+  EXPECT_THAT(said(), HasSubstr("k (this)  keeper   ready"));
+  machine.keeping = {.holding = {.reach = store::Reach::only({})}, .stored_bytes = 1};
+  EXPECT_THAT(said(), HasSubstr("keeps the latest changes: 1 MiB, of at most 8."));
+  machine.keeping.trouble = "It is full.";
+  EXPECT_THAT(said(), HasSubstr("can keep nothing: It is full."));
 }
 
 TEST(StatusText, AFullNetworkIsInTheFirstLine) {

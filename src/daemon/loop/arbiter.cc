@@ -18,8 +18,6 @@ using Kind = io::EtcdRequest::Kind;
 using Outcome = io::EtcdReply::Outcome;
 
 constexpr Duration kRetryAfter = 100ms;
-// What is assumed of a cluster whose list of members is unread, so that no few pass for a majority.
-constexpr size_t kMostMembers = 255;
 constexpr char kBeforeNoticesMachine = ' ';  // no name has one: see Kind::kRecall
 
 config::Path permit_path(const config::Config& config) {
@@ -55,6 +53,10 @@ std::string presence_key(const config::Config& config) {
   return etcd_folder(config) + fleet::kMachinesFolder + config.machine.name;
 }
 
+std::string notice_key(const config::Config& config) {
+  return record_key(config) + kBeforeNoticesMachine + config.machine.name;
+}
+
 bool is_notice(const std::string& key) {
   return key.find(kBeforeNoticesMachine) != std::string::npos;
 }
@@ -67,31 +69,12 @@ io::EtcdReply insist(const config::Config& config, const io::EtcdRequest& reques
 
 io::EtcdRequest to_etcd(const config::Config& config, const replica::ArbiterRequest& request) {
   using Asked = replica::ArbiterRequest::Kind;
-  if (request.kind == Asked::kPostNotice) {
-    return {.key = record_key(config) + kBeforeNoticesMachine + config.machine.name,
-            .kind = Kind::kOverwrite,
-            .new_value = request.next};
-  }
-  if (request.kind == Asked::kInspect) return {.kind = Kind::kInspect, .member = request.member};
-  if (request.kind == Asked::kPing) return {.kind = Kind::kPing, .member = request.member};
-  if (request.wants_notices) return {.key = record_key(config), .kind = Kind::kReadAround};
-  Kind kind = request.kind == Asked::kRead     ? Kind::kRead
-              : request.kind == Asked::kSwap   ? Kind::kSwap
-              : request.kind == Asked::kRecall ? Kind::kRecall
-                                               : Kind::kCreate;
-  io::EtcdRequest asked{record_key(config),    kind,         request.expected,
-                        request.least_version, request.next, request.most_version,
-                        request.member};
-  if (!request.writer.empty())
-    asked.tally_key = fmt::format("{}{}{} tally", asked.key, kBeforeNoticesMachine, request.writer);
-  if (!request.saved.empty())
-    asked.side_key = fmt::format("{}{}{} saved", asked.key, kBeforeNoticesMachine, request.writer);
-  asked.side_value = request.saved;
-  asked.side_ceiling = request.saved_ceiling;
-  asked.least_tally = request.least_tally;
-  asked.most_tally = request.most_tally;
-  asked.send_by = request.send_by;
-  asked.checks_log = request.is_decisive;
+  const Kind kind = request.kind == Asked::kRead     ? Kind::kRead
+                    : request.kind == Asked::kCreate ? Kind::kCreate
+                                                     : Kind::kSwap;
+  io::EtcdRequest asked{record_key(config), kind, request.expected};
+  asked.new_value = request.next;
+  if (request.kind == Asked::kLook) asked.most_version = 0;  // so it can't succeed
   return asked;
 }
 
@@ -100,26 +83,8 @@ replica::ArbiterReply from_etcd(uint64_t id, io::EtcdReply reply) {
   Told outcome = reply.outcome == Outcome::kDone      ? Told::kDone
                  : reply.outcome == Outcome::kRefused ? Told::kRefused
                                                       : Told::kUnknown;
-  replica::ArbiterReply told{id, outcome, std::move(reply.value), reply.version, {}, reply.members};
-  told.error = std::move(reply.error);
-  told.tally = reply.tally;
-  told.is_late = reply.is_late;
-  told.is_complaint = reply.is_complaint;
-  told.cluster_size = std::min(reply.cluster_size, kMostMembers);
-  told.member_id = std::move(reply.member_id);
-  if (!reply.process_start.empty()) told.life = {reply.process_start, reply.inspections};
-  // `etcdctl snapshot restore` counts terms from 1 again, so one of a single digit may be that of a
-  // restored etcd although it hasn't changed.
-  told.term = fmt::format("{}/{}", reply.cluster, reply.term);
-  told.term_may_recur = reply.term.size() <= 1;
-  for (auto& [key, value] : reply.listing) {
-    if (is_notice(key)) {
-      told.notices.push_back(std::move(value));
-    } else {
-      told.text = std::move(value);
-    }
-  }
-  return told;
+  return {id,           outcome, std::move(reply.value), reply.version, std::move(reply.error),
+          reply.is_late};
 }
 
 StoredRecord read_record(const config::Config& config, Duration patience) {

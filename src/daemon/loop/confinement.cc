@@ -84,6 +84,16 @@ void become_no_user_but(launch::User guest) {
 
 }  // namespace
 
+void confine_keeper() {
+  if (geteuid() == 0) return;
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  or_throw(syscall(SYS_capget, &header, sets.data()), "read its own capabilities");
+  const uint32_t kept = sets[0].permitted & CAP_TO_MASK(CAP_DAC_READ_SEARCH);
+  sets = {{{.effective = kept, .permitted = kept}}};
+  or_throw(syscall(SYS_capset, &header, sets.data()), "give up its capabilities");
+}
+
 void confine_replica(launch::User guest) {
   if (geteuid() == 0 || prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) != 1) return;
   leave_fault_events_to_helper();

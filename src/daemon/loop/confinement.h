@@ -10,5 +10,7 @@ namespace abreast::daemon {
 // from now on, and lets CAP_SETUID and CAP_SETGID lead only to `guest`. It does nothing for root,
 // or for a process that an exec could give more. Call it while there is only one thread.
 void confine_replica(launch::User guest);
+// Likewise gives up all but CAP_DAC_READ_SEARCH, by which it reads root's copy of the link's key.
+void confine_keeper();
 
 }  // namespace abreast::daemon

@@ -62,6 +62,14 @@ TEST(Confinement, LeadsToNoUserButTheGuests) {
   });
 }
 
+TEST(Confinement, AKeeperCanBecomeNobodyAndTraceNobody) {
+  check_as_service([] {
+    ABREAST_CHECK(can_read_memory_of(getppid()));
+    confine_keeper();
+    ABREAST_CHECK(unshare(CLONE_NEWUTS) != 0 && setuid(0) != 0 && !can_read_memory_of(getppid()));
+  });
+}
+
 TEST(Confinement, ReachesTheMemoryOfNoOlderProcess) {
   if (syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) < 2)
     GTEST_SKIP() << "This kernel lacks Landlock.";

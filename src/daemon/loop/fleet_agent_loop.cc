@@ -217,7 +217,6 @@ void FleetAgentLoop::publish() {
   io::EtcdReply reply =
       etcd_.execute({.key = key, .kind = Kind::kOverwrite, .new_value = encode_presence(presence)});
   published_ = presence;
-  witness_.on_presence_written(etcd_, reply, replica_is_member_ ? replica_->service() : "");
   publish_at_ =
       Clock::now() + config_.arbiter.touch_interval / (reply.value ? 1 : kRetriesPerInterval);
 }

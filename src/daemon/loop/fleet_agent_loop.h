@@ -12,7 +12,6 @@
 #include "daemon/admin/web.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/fleet_files.h"
-#include "daemon/loop/fleet_witness.h"
 #include "daemon/loop/upkeep.h"
 #include "daemon/loop/warm_copies.h"
 #include "io/etcd/etcd.h"
@@ -66,7 +65,6 @@ class FleetAgentLoop {
   bool doubts_join_ = false;        // see fleet::Plan
   WarmCopies copies_{config_, program_, file_, upkeep_};
   FleetFiles files_{config_, file_};
-  FleetWitness witness_{config_};
   bool stopping_ = false;
   bool start_failed_ = false;
   std::optional<std::string> arbiter_error_;  // unless it answered the last request

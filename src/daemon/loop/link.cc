@@ -19,7 +19,7 @@ constexpr size_t kMaxFlushBytes = 1 << 20;
 
 bool deliver_testimony(io::LinkEvent& event, replica::Node& node) {
   if (auto* asked = std::get_if<io::Asked>(&event)) {
-    const std::string testimony = node.on_question();
+    const std::string testimony = node.testimony();
     asked->stream.send({Buffer(testimony.begin(), testimony.end())});
     asked->stream.flush();
     return true;
@@ -102,7 +102,8 @@ void Link::start_image(const MakeImage& image, dirty::ImageThread::Role role, ui
 }
 
 void Link::start_image_alone(const MakeImage& image, dirty::ImageThread::Role role,
-                             store::Store& store, const std::function<store::Journal&()>& journal) {
+                             const std::function<store::Journals&()>& journals,
+                             const std::optional<store::LoadPlan>& plan) {
   if (image_ || image_failure_) return;
   end_feed();
   while (!image_) {
@@ -111,8 +112,8 @@ void Link::start_image_alone(const MakeImage& image, dirty::ImageThread::Role ro
           dirty::ImageThread::Setup{.image = image(),
                                     .spin = config_.machine.spin,
                                     .doorbell = doorbell_,
-                                    .store = &store,
-                                    .journal = &journal()},
+                                    .journals = &journals(),
+                                    .plan = plan},
           role, 0);
     } catch (const std::exception& error) {
       // No answer leaves without this thread, and what the last one gives back is enough for it.

@@ -35,8 +35,9 @@ class Link {
   using MakeImage = std::function<dirty::TrackedImage&()>;
   void start_image(const MakeImage& image, dirty::ImageThread::Role role, uint64_t epoch);
   // Likewise for a thread that uses no link: a sender that only saves, or a loader.
-  void start_image_alone(const MakeImage& image, dirty::ImageThread::Role role, store::Store& store,
-                         const std::function<store::Journal&()>& journal);
+  void start_image_alone(const MakeImage& image, dirty::ImageThread::Role role,
+                         const std::function<store::Journals&()>& journals,
+                         const std::optional<store::LoadPlan>& plan);
   bool carries_image() const { return image_ != nullptr; }
   // Nothing more is done with the image, and nobody is told: see Node::forgo_checkpoints().
   void stop_image() {

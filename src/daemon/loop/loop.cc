@@ -16,6 +16,7 @@
 #include "daemon/loop/settings.h"
 #include "daemon/loop/stop_signal.h"
 #include "daemon/loop/stray_signals.h"
+#include "daemon/loop/watchdog.h"
 #include "daemon/loop/work_meter.h"
 #include "io/launch/polling_governor.h"
 #include "io/launch/program.h"
@@ -36,7 +37,6 @@ constexpr const char* kGuestAwaitsMemory =
     "The server stands still, since this machine has no memory left to hold it twice. Free some, "
     "or restart the service on larger machines.";
 constexpr Duration kLookAtMemoryEvery = 5ms;
-constexpr Duration kStuckAfter = 2s;
 
 }  // namespace
 
@@ -124,13 +124,9 @@ void Loop::look_at_memory(Time now) {
     spdlog::warn("This machine can no longer hold the guest twice: give it more memory.");
     node_.leave();
   }
-  // A primary that stores can't answer without its shadow.
-  if (!environment_.uses_shadow() || (is_primary && config_.storage.is_on())) return;
-  // A backup that has just won the record may still be installing from its shadow.
-  if (is_primary && !record->backup && node_.status().role == "primary") {
-    environment_.refuse_joiners();
-    environment_.give_up_shadow();
-  } else if (memory.is_running_out() && node_.forgo_checkpoints()) {
+  // A primary can't answer without its shadow, from which a keeper's commits are made too.
+  if (environment_.uses_shadow() && !is_primary && memory.is_running_out() &&
+      node_.forgo_checkpoints()) {
     spdlog::warn("The memory is running out before the pair has parted, so the shadow goes now.");
     environment_.give_up_shadow();
   }
@@ -144,7 +140,7 @@ void Loop::note_turn(Time now) {
   turned_at_.store(now, std::memory_order_release);
 }
 
-bool Loop::is_stuck() const { return Clock::now() > turned_at_.load() + kStuckAfter; }
+bool Loop::is_stuck() const { return Clock::now() > turned_at_.load() + kLoopIsStuckAfter; }
 
 // An arbiter that has been wiped or rolled back leaves out the very replica that has the state.
 bool Loop::is_left_out() const {
@@ -259,6 +255,8 @@ Answer Loop::answer(const std::string& command) {
     node_.join_only_in(order->join_epoch);
   } else if (auto change = admin::LimitChange::from_command(command)) {
     set_limit(*change);
+  } else if (command == "serve-alone") {
+    if (const std::optional<std::string> refusal = node_.serve_alone()) throw Error(*refusal);
   } else if (command == "checkpoint" || command == "overwrite-backup") {
     using enum replica::Overwrite;
     if (!node_.request_checkpoint(command == "checkpoint" ? kIfTwinsDiffer : kAlways))
@@ -315,6 +313,8 @@ Answer Loop::describe(bool with_histograms) {
       .neglect = environment_.guest().neglect(),
       .advice = environment_.advice(node_),
       .gauges = environment_.guest().gauges(),
+      .keeping = environment_.keeper_status(),
+      .keeping_limit_bytes = environment_.keeping_limit_bytes(),
       .batched_protects = environment_.link().guest_batched_protects(),
       .resync_done_bytes = resync.done_bytes,
       .resync_total_bytes = resync.total_bytes,
@@ -337,6 +337,9 @@ Answer Loop::describe(bool with_histograms) {
   std::ranges::copy(advice_on_settings(config_, machine.release, status.record),
                     std::back_inserter(machine.advice));
   machine.risks = risks_of_machine(config_, machine.remarks);
+  if (const std::string trouble = environment_.kept_status().trouble;
+      !status.keeper.empty() && !trouble.empty())
+    machine.advice.push_back(fmt::format("{} can keep nothing: {}", status.keeper, trouble));
   return [status = std::move(status), machine = std::move(machine), with_histograms,
           volumes = config_.guest.volumes, storage = config_.storage,
           on_files = environment_.origin().adviser(),

@@ -3,11 +3,8 @@
 #include <pthread.h>
 
 #include <condition_variable>
-#include <fstream>
 #include <mutex>
 #include <utility>
-
-#include "protocol/checkpoint/page.h"
 
 namespace abreast::daemon {
 namespace {
@@ -21,15 +18,6 @@ constexpr Duration kBackupLeavesWithin = 400ms;
 constexpr uint64_t kRoomBytesForEachMs = 16 << 20;
 constexpr uint64_t kLeastMsBetweenLooks = 5;
 constexpr uint64_t kMostMsBetweenLooks = 1000;
-
-// Nearly all of it is the shadow's. See proc_pid_statm(5).
-uint64_t own_private_bytes() {
-  uint64_t mapped_pages = 0;
-  uint64_t resident_pages = 0;
-  uint64_t shared_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages >> shared_pages;
-  return (resident_pages - shared_pages) * checkpoint::kPageBytes;
-}
 
 uint64_t reserve_of(uint64_t limit_bytes) {
   return std::max(kLeastReserveBytes, limit_bytes / kReserveIsOneIn);
@@ -73,12 +61,6 @@ bool MemoryWatch::is_outgrown() const {
 
 bool MemoryWatch::is_running_out() const {
   return is_to_blame(image_bytes_) && room_bytes_ < expected_bytes() + reserve_of(limit_bytes_) / 2;
-}
-
-bool MemoryWatch::has_room_for_shadow_of(uint64_t image_bytes) const {
-  if (!is_to_blame(image_bytes)) return true;
-  const uint64_t margin_bytes = expected_bytes() + 2 * reserve_of(limit_bytes_);
-  return room_bytes_ + own_private_bytes() >= image_bytes + margin_bytes;
 }
 
 void MemoryWatch::look() {

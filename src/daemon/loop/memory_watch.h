@@ -31,8 +31,6 @@ class MemoryWatch {
   bool is_outgrown() const;
   // Half of the reserve has gone too, or will have. There may be no time left to wait for anybody.
   bool is_running_out() const;
-  // Whether a resync could fill the rest of the shadow, and leave the machine well short of that.
-  bool has_room_for_shadow_of(uint64_t image_bytes) const;
   // How large the image may become until the next call, if the shadow is to follow it.
   uint64_t image_allowance_bytes() const { return allowance_bytes_; }
 

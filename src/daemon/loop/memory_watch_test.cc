@@ -50,7 +50,6 @@ TEST(MemoryWatch, FindsNoneOutgrownIfOtherProgramsHaveMostOfIt) {
   Machine machine(0);
   machine.image_bytes = kGib;
   EXPECT_FALSE(machine.is_outgrown_at(0));
-  EXPECT_TRUE(machine.watch.has_room_for_shadow_of(machine.image_bytes));
   EXPECT_EQ(machine.watch.image_allowance_bytes(), 16 * kGib);
 }
 
@@ -75,11 +74,6 @@ TEST(MemoryWatch, DoesNotTakeAResyncForTheServersGrowth) {
   EXPECT_FALSE(machine.is_outgrown_at(4 * kGib, /*is_servers_doing=*/false));
   machine.watch.note_image(machine.image_bytes, true, machine.now + 10ms);
   EXPECT_FALSE(machine.watch.is_outgrown());
-}
-
-TEST(MemoryWatch, LetsNoResyncFillTheMachine) {
-  EXPECT_FALSE(Machine(20 * kGib).watch.has_room_for_shadow_of(24 * kGib));
-  EXPECT_TRUE(Machine(26 * kGib).watch.has_room_for_shadow_of(24 * kGib));
 }
 
 }  // namespace

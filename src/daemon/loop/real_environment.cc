@@ -13,9 +13,6 @@
 
 namespace abreast::daemon {
 
-constexpr const char* kNoRoomForShadow =
-    "this machine has too little memory to hold the guest twice";
-
 static bool service_has_started(const config::Config& config, const Credentials& credentials) {
   try {
     const auto record =
@@ -26,16 +23,13 @@ static bool service_has_started(const config::Config& config, const Credentials&
   }
 }
 
-RealEnvironment::RealEnvironment(const config::Config& config)
-    : SeatEnvironment(config),
+RealEnvironment::RealEnvironment(const config::Config& config, const config::StorageKey& key)
+    : SeatEnvironment(config, key),
       config_(config),
       port_(config.service, port_options(config)),
       memory_([] { return config::machine_memory(); }),
       link_(config, broker(), doorbell()) {
-  if (!config.storage.is_on()) return;
-  const config::StorageKey key = config::load_storage_key(config.storage);
-  store_thread_.emplace(config.storage.folder, key.bytes, doorbell());
-  ring_thread_.emplace(config.storage.folder, key.bytes, doorbell());
+  if (config.storage.is_on()) ring_thread_.emplace(config.storage.folder, key.bytes, doorbell());
 }
 
 // Restarting a machine's network makes a VLAN or a bond anew, and may delete an overlay.
@@ -50,10 +44,16 @@ void RealEnvironment::keep_interface() const {
     spdlog::info("The MTU of {} is now {}, and segments are cut to fit it.", name, port_.mtu());
 }
 
+void RealEnvironment::drop_image() {
+  if (journals_) journals_->leave_shadow();
+  image_.reset();
+  journals_.reset();
+}
+
 void RealEnvironment::start_guest() {
   link_.end_feed();
   guests_.end_deploy();
-  image_.reset();
+  drop_image();
   const auto start = [&] {
     launch::GuestProcess::Options options = guest_options(config_, port_.mtu());
     options.may_lack_folder = has_fallen_back_ && !permit();
@@ -82,7 +82,7 @@ bool RealEnvironment::fall_back_on_placeholder() {
 }
 
 bool RealEnvironment::start_guest_on_files() {
-  image_.reset();
+  drop_image();
   discard_shadow();
   const Descriptor files = guest().hand_over_files();
   launch::GuestProcess::Options options = guest_options(config_, port_.mtu());
@@ -125,7 +125,7 @@ dirty::TrackedImage& RealEnvironment::image() {
     image_->patch_stores(config_.checkpoint.verify ? dirty::Patching::kAllStores
                                                    : dirty::Patching::kFrequentStores);
   }
-  if (store_thread_) image_->set_sink(&journal_.emplace(store(), shadow_.bytes()));
+  journals_.emplace(keeping(), *image_);
   return *image_;
 }
 
@@ -134,16 +134,13 @@ dirty::TrackedImage& RealEnvironment::joiners_image() {
   if (!preloader) return image();
   preloader->stop();
   dirty::TrackedImage& made = image();
-  preloader->hand_over(journal_.value());
+  preloader->hand_over(*journals_.value().own());
   return made;
 }
 
 void RealEnvironment::start_image(Role role, uint64_t epoch) {
   // Its guest is now known to be like the service's. A fleet has other services: see FleetFiles.
   if (role == Role::kReceiver && !config_.in_fleet()) origin().prune();
-  if (role == Role::kSender && !store_thread_ &&
-      !memory_.has_room_for_shadow_of(guest().resident_bytes()))
-    return link_.fail(kNoRoomForShadow);
   uses_shadow_ = true;
   link_.start_image(std::bind_front(role == Role::kReceiver ? &RealEnvironment::joiners_image
                                                             : &RealEnvironment::image,
@@ -151,11 +148,17 @@ void RealEnvironment::start_image(Role role, uint64_t epoch) {
                     role, epoch);
 }
 
-void RealEnvironment::start_image_alone(Role role) {
+void RealEnvironment::start_image_alone(Role role, const std::optional<store::LoadPlan>& plan) {
   if (link_.carries_image()) return;
   uses_shadow_ = true;
-  link_.start_image_alone(std::bind_front(&RealEnvironment::image, this), role, store(),
-                          [this]() -> store::Journal& { return journal_.value(); });
+  link_.start_image_alone(
+      std::bind_front(&RealEnvironment::image, this), role,
+      [this]() -> store::Journals& { return journals_.value(); }, plan);
+}
+
+void RealEnvironment::load(const std::optional<store::LoadPlan>& plan) {
+  start_image_alone(Role::kLoader, plan);
+  guest().note_loading_from_store();
 }
 
 // A shadow that has been used is at least as good already.
@@ -176,12 +179,7 @@ void RealEnvironment::give_up_shadow() {
   link_.stop_image();
   link_.end_feed();
   image_ ? image_->discard_shadow() : discard_shadow();
-  if (image_ && journal_) journal_->keep_only({});
-}
-
-void RealEnvironment::refuse_joiners() {
-  if (link_.carries_image()) link_.fail(kNoRoomForShadow);
-  spdlog::warn("No backup can join for now: {}.", kNoRoomForShadow);
+  if (journals_) journals_->forget_shadow();
 }
 
 bool RealEnvironment::guest_has_room(size_t records, size_t bytes) {
@@ -199,19 +197,15 @@ bool RealEnvironment::has_room_for_frames() {
 
 void RealEnvironment::hang_up() {
   link_.hang_up();
-  if (image_ && !(needs_tracking() && image_->leftovers())) image_->stop_tracking();
+  if (image_ && !image_->leftovers()) image_->stop_tracking();
 }
 
 void RealEnvironment::discard_shadow() {
   if (image_) return;
   preloader_.reset();
+  keeping().forget_left_shadow();
   or_throw(madvise(shadow_.bytes().data(), shadow_.bytes().size(), MADV_DONTNEED),
            "clear the shadow");
-}
-
-void RealEnvironment::expect_warm_joiner(bool expects) {
-  const bool gives_up = std::exchange(expects_warm_joiner_, expects) && !expects;
-  if (gives_up && !needs_tracking() && image_ && !link_.carries_image()) image_->stop_tracking();
 }
 
 // A fleet's machine may have one for another service.

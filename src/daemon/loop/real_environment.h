@@ -9,17 +9,19 @@
 #include "daemon/loop/restart_order.h"
 #include "daemon/loop/seat_environment.h"
 #include "io/disk/ring_thread.h"
-#include "io/disk/store_thread.h"
 #include "io/launch/guest_process.h"
 #include "io/packet/interface_watch.h"
 #include "io/packet/packet_port.h"
+#include "protocol/store/journals.h"
 
 namespace abreast::daemon {
 
 class RealEnvironment final : public SeatEnvironment {
  public:
   // Throws Error if anything that the configuration names can't be had. `config` must outlive it.
-  explicit RealEnvironment(const config::Config& config);
+  explicit RealEnvironment(const config::Config& config)
+      : RealEnvironment(config, config.needs_key() ? config::load_storage_key(config.storage)
+                                                   : config::StorageKey{}) {}
   ~RealEnvironment() override { guests_.end_deploy(); }
 
   io::PacketPort& port() { return port_; }
@@ -42,10 +44,8 @@ class RealEnvironment final : public SeatEnvironment {
     return image_ ? image_->scrub_counts() : dirty::Scrubber::Counts{};
   }
   bool uses_shadow() const { return uses_shadow_; }
-  // Only for a primary without a backup, or a node that forgoes checkpoints.
+  // Only for a node that forgoes checkpoints.
   void give_up_shadow();
-  // The link to any joiner fails.
-  void refuse_joiners();
 
   void start_guest() override;
   bool choose_guest_files(const std::string& twins) override { return origin().choose(twins); }
@@ -114,7 +114,7 @@ class RealEnvironment final : public SeatEnvironment {
   void install_image() override { link_.command_image({Order::kInstall}); }
   size_t stale_image_bytes() override { return link_.stale_bytes(); }
   void discard_shadow() override;
-  void expect_warm_joiner(bool expects) override;
+  void expect_warm_joiner(bool /*expects*/) override {}  // writes stay tracked anyway
   void reverse_image(uint64_t epoch) override { link_.turn(epoch); }
 
   void start_feeding(uint64_t epoch) override { link_.start_feeding(image(), epoch); }
@@ -127,18 +127,17 @@ class RealEnvironment final : public SeatEnvironment {
     ring().open(lineage, ended);
   }
   const store::Status& store_status() override;
-  void describe_checkpoint(const store::Manifest& manifest) override { store().describe(manifest); }
+  void describe_checkpoint(const store::Manifest& manifest) override {
+    keeping().describe_checkpoint(manifest);
+  }
   void insist_on_store(bool insists) override { store().insist(insists); }
   store::Connections take_loaded_connections() override {
-    return store().take_loaded_connections();
+    return keeping().take_loaded_connections();
   }
   void keep_saving_image() override { start_image_alone(Role::kSender); }
   void save_image() override { link_.command_image({Order::kSave}); }
   void keep_image_aside() override { link_.command_image({Order::kKeepAside}); }
-  void load_image() override {
-    start_image_alone(Role::kLoader);
-    guest().note_loading_from_store();
-  }
+  void load_image() override { load({}); }
   bool start_guest_on_files() override;
   void preload_shadow() override;
   void rewind_image() override { link_.command_image({Order::kRewind}); }
@@ -150,6 +149,21 @@ class RealEnvironment final : public SeatEnvironment {
   std::optional<store::LoggedInput> take_logged_input(const store::Position& checkpoint) override {
     return ring().take_found(checkpoint);
   }
+
+  void pin_cleared(const store::Position& commit) override { keeping().pin_cleared(commit); }
+  void pin_anchor(const store::Position& commit) override { keeping().pin_anchor(commit); }
+  void start_keeping(const std::string& address, const store::Term& term) override {
+    keeping().start_keeping(address, term);
+  }
+  void stop_keeping() override { keeping().stop_keeping(); }
+  void grow_tail(bool grows) override { keeping().grow_tail(grows); }
+  store::KeptStatus kept_status() override { return keeping().kept_status(); }
+  bool shadow_fits(const store::Holding& tail) override { return keeping().shadow_fits(tail); }
+  void survey_keeper(const std::string& address, const store::Holding& holding) override {
+    keeping().survey_keeper(address, holding);
+  }
+  std::optional<store::Found> keeper_found() override { return keeping().keeper_found(); }
+  void load_image_with(const store::LoadPlan& plan) override { load(plan); }
 
   const replica::Release& guest_release() const override { return guests_.release(); }
   bool forget_release() override { return guests_.forget_release(); }
@@ -177,6 +191,8 @@ class RealEnvironment final : public SeatEnvironment {
   using Order = dirty::ImageThread::Order;
   using Role = dirty::ImageThread::Role;
 
+  RealEnvironment(const config::Config& config, const config::StorageKey& key);
+
   bool holds_back(uint64_t id, const io::EtcdRequest& request) override {
     return restart_watch_.holds_back(id, request);
   }
@@ -185,10 +201,11 @@ class RealEnvironment final : public SeatEnvironment {
   dirty::TrackedImage& image();
   dirty::TrackedImage& joiners_image();
   void start_image(Role role, uint64_t epoch);
-  void start_image_alone(Role role);
-  store::Store& store() { return store_thread_.value().store(); }
+  void start_image_alone(Role role, const std::optional<store::LoadPlan>& plan = {});
+  void load(const std::optional<store::LoadPlan>& plan);
+  void drop_image();
+  store::Store& store() { return *own_store(); }
   store::InputRing& ring() { return ring_thread_.value().ring(); }
-  bool needs_tracking() const { return expects_warm_joiner_ || store_thread_; }
 
   const config::Config& config_;
   io::PacketPort port_;
@@ -202,13 +219,11 @@ class RealEnvironment final : public SeatEnvironment {
   // Outlives any one guest, so a replica that rejoins is sent only what has changed since.
   // It is mapped at once, so a machine that refuses the addresses does so before it holds a state.
   dirty::Mapping shadow_{guest::kImageBytes};
-  std::optional<disk::StoreThread> store_thread_;  // if storage is on
-  std::optional<disk::RingThread> ring_thread_;    // likewise, since the mode may have been changed
+  std::optional<disk::RingThread> ring_thread_;  // with storage, since its mode may have changed
   store::Status store_status_;
   uint64_t store_changes_ = 0;
-  std::optional<store::Journal> journal_;     // likewise; made anew with each `image_`
+  std::optional<store::Journals> journals_;   // made anew with each `image_`
   std::optional<dirty::TrackedImage> image_;  // made when first needed
-  bool expects_warm_joiner_ = false;
   bool uses_shadow_ = false;
   bool has_fallen_back_ = false;          // on the placeholder, so the service had started
   std::unique_ptr<Preloader> preloader_;  // only while there is no image

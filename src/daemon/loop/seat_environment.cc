@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "config/machine_memory.h"
 #include "daemon/loop/arbiter.h"
 
 namespace abreast::daemon {
@@ -12,30 +13,68 @@ namespace abreast::daemon {
 // A seat says everything again and again, so what would only queue is dropped.
 constexpr size_t kMaxUnsentToSeatBytes = 64 << 10;
 
-SeatEnvironment::SeatEnvironment(const config::Config& config, const io::EtcdAccess& access)
+static uint64_t room_for_keeping(const config::Storage& storage) {
+  if (storage.keeper_mib) return uint64_t{*storage.keeper_mib} << 20;
+  if (!storage.is_on()) return config::machine_memory().limit / 2;
+  std::error_code unknown;
+  config::Path folder = storage.folder;
+  while (folder.has_relative_path() && !exists(folder, unknown)) folder = folder.parent_path();
+  return space(folder, unknown).capacity / 2;
+}
+
+SeatEnvironment::SeatEnvironment(const config::Config& config, const config::StorageKey& key,
+                                 const io::EtcdAccess& access)
     : config_(config),
       etcd_(access, config.arbiter.timeout, &doorbell_),
       broker_(config.link, &doorbell_, config.fleet.copy_socket.empty()),
       seat_lines_(broker_, io::Lane::kMessages,
                   [this](const auto&, Bytes message) { hearer_->on_seat_message(message); }),
+      store_thread_(
+          config.storage.is_on() && !config.is_keeper()
+              ? std::make_unique<disk::StoreThread>(config.storage.folder, key.bytes, doorbell_)
+              : nullptr),
+      keeping_limit_bytes_(room_for_keeping(config.storage)),
+      keeper_threads_(
+          {.folder = config.storage.is_on() ? std::optional(config.storage.folder) : std::nullopt,
+           .key = key.bytes,
+           .store = own_store(),
+           .own_address = config.link.address.text(),
+           .room_bytes = keeping_limit_bytes_,
+           .send = std::bind_front(&io::TailLines::send, &tail_lines_),
+           .doorbell = doorbell_}),
       upkeep_(config, access,
               {.link = [this](io::TlsContext context) { broker_.take_up(std::move(context)); },
                .etcd = [this](io::EtcdAccess renewed) { etcd_.take_up(std::move(renewed)); },
-               .is_locked_out = [this] { return etcd_.is_locked_out(); }}) {
+               .is_locked_out = [this] { return etcd_.is_locked_out(); },
+               .keeper = [this](auto address) { new_keepers_.post(address); }}) {
   if (broker_.warning()) spdlog::warn(*broker_.warning());
+  tail_lines_.start(std::bind_front(&store::Keeping::deliver, &keeping()));
 }
 
 void SeatEnvironment::deliver_seat_messages(bool readable, replica::Node& node) {
+  while (const auto renewed = new_keepers_.take()) {
+    keeper_ = *renewed;
+    dial_seats();
+  }
   hearer_ = &node;
   seat_lines_.read(readable);
 }
 
 void SeatEnvironment::set_seat_addresses(const std::vector<std::string>& addresses) {
+  wanted_by_node_ = addresses;
+  dial_seats();
+}
+
+// A keeper that has been called speaks first, so the node need not know of it beforehand.
+void SeatEnvironment::dial_seats() {
   seats_.clear();
-  for (const std::string& text : addresses) {
+  for (const std::string& text : wanted_by_node_) {
     if (const auto address = config::SocketAddress::parse(text)) seats_.push_back(*address);
   }
+  if (keeper_ && !config_.is_keeper() && std::ranges::count(seats_, *keeper_) == 0)
+    seats_.push_back(*keeper_);
   seat_lines_.keep_dialled(seats_);
+  if (!config_.is_keeper()) tail_lines_.keep_dialled(seats_);
 }
 
 void SeatEnvironment::send_to_seat(const std::string& address, Bytes message) {
@@ -50,10 +89,6 @@ void SeatEnvironment::ask_machine(uint64_t id, const std::string& address) {
 std::optional<std::pair<uint64_t, io::EtcdReply>> SeatEnvironment::take_arbiters_reply(
     replica::Node& node) {
   while (auto reply = etcd_.poll()) {
-    const std::string& cluster = reply->second.cluster;
-    const bool is_another = !cluster.empty() && cluster != etcd_cluster_ &&
-                            !std::exchange(etcd_cluster_, cluster).empty();
-    if (is_another || reply->second.is_restored.value_or(false)) node.on_arbiter_replaced();
     if (!stop_watch_.on_reply(reply->first, reply->second, node.record(), Clock::now()))
       return reply;
   }
@@ -65,7 +100,10 @@ std::vector<std::string> SeatEnvironment::advice(const replica::Node& node) cons
   if (!node.arbiter_trouble().empty()) advice.push_back(node.arbiter_trouble());
   if (const std::string_view hidden = etcd_.shortcoming(); !hidden.empty())
     advice.emplace_back(hidden);
+  // A keeper may have no route to the replicas, and waits to be called.
+  if (config_.is_keeper()) return advice;
   for (const config::SocketAddress& seat : seats_) {
+    if (seat == config_.service.keeper && seat != keeper_) continue;  // it has been replaced
     if (const std::string trouble = seat_lines_.trouble_with(seat); !trouble.empty())
       advice.push_back(fmt::format("The seat at {} can't be called: {}.", seat.text(), trouble));
   }

@@ -1,24 +1,29 @@
 // The part of replica::Environment that every machine has, whether or not it runs a guest: the
-// other seats, the arbiter, and the process itself.
+// other seats, what it keeps for them, the arbiter, and the process itself.
 #pragma once
 
 #include "daemon/loop/stop_order.h"
 #include "daemon/loop/upkeep.h"
 #include "daemon/loop/wall_clock_reader.h"
+#include "io/disk/keeper_threads.h"
+#include "io/disk/store_thread.h"
 #include "io/etcd/etcd_worker.h"
-#include "io/link/seat_lines.h"
+#include "io/link/tail_lines.h"
 #include "protocol/roles/node.h"
 
 namespace abreast::daemon {
 
 class SeatEnvironment : public replica::Environment {
  public:
+  ~SeatEnvironment() override { tail_lines_.stop(); }
+
   const Doorbell& doorbell() const { return doorbell_; }  // rung by every other thread
   io::LinkBroker& broker() { return broker_; }
   io::EtcdWorker& etcd() { return etcd_; }
   StopWatch& stop_watch() { return stop_watch_; }
   const StopWatch& stop_watch() const { return stop_watch_; }
   const Upkeep& upkeep() const { return upkeep_; }
+  uint64_t keeping_limit_bytes() const { return keeping_limit_bytes_; }
 
   // What a loop does for the other seats in each round. See io::SeatLines.
   const io::SeatLines& seat_lines() const { return seat_lines_; }
@@ -34,6 +39,10 @@ class SeatEnvironment : public replica::Environment {
   void ask_machine(uint64_t id, const std::string& address) override;
   bool certificate_has_expired() const override { return upkeep_.certificate_has_expired(); }
 
+  void write_promise(const store::Promise& promise) override { keeping().write_promise(promise); }
+  const store::KeeperStatus& keeper_status() override { return keeping().keeper_status(); }
+  void discard_held(const store::Position& commit) override { keeping().discard_held(commit); }
+
   void ask_arbiter(const replica::ArbiterRequest& request) override;
 
   void random_bytes(MutableBytes out) override;
@@ -45,25 +54,38 @@ class SeatEnvironment : public replica::Environment {
 
  protected:
   // Throws Error if anything that the configuration names can't be had. `config` must outlive it.
-  explicit SeatEnvironment(const config::Config& config)
-      : SeatEnvironment(config, io::EtcdAccess(config.arbiter)) {}
+  SeatEnvironment(const config::Config& config, const config::StorageKey& key)
+      : SeatEnvironment(config, key, io::EtcdAccess(config.arbiter)) {}
+
+  store::Keeping& keeping() { return keeper_threads_.keeping(); }
+  // Null without storage, and on a keeper.
+  store::Store* own_store() { return store_thread_ ? &store_thread_->store() : nullptr; }
 
   // Says whether it has kept back a request that would change the record.
   virtual bool holds_back(uint64_t /*id*/, const io::EtcdRequest& /*request*/) { return false; }
 
  private:
-  SeatEnvironment(const config::Config& config, const io::EtcdAccess& access);
+  SeatEnvironment(const config::Config& config, const config::StorageKey& key,
+                  const io::EtcdAccess& access);
+
+  void dial_seats();
 
   const config::Config& config_;
   Doorbell doorbell_;
   WallClockReader wall_clock_;
   io::EtcdWorker etcd_;
-  std::string etcd_cluster_;  // that last answered
   StopWatch stop_watch_{config_, etcd_};
   io::LinkBroker broker_;
   replica::Node* hearer_ = nullptr;  // during deliver_seat_messages()
   io::SeatLines seat_lines_;
-  std::vector<config::SocketAddress> seats_;
+  std::vector<std::string> wanted_by_node_;
+  std::optional<config::SocketAddress> keeper_ = config_.service.keeper;
+  Mailbox<std::optional<config::SocketAddress>> new_keepers_{SIZE_MAX, &doorbell_};
+  std::vector<config::SocketAddress> seats_;  // all of those
+  io::TailLines tail_lines_{broker_};
+  const std::unique_ptr<disk::StoreThread> store_thread_;
+  const uint64_t keeping_limit_bytes_;
+  disk::KeeperThreads keeper_threads_;
   Upkeep upkeep_;  // after all that it renews
 };
 

@@ -42,6 +42,7 @@ replica::Settings replica_settings(const config::Config& config) {
       .name = config.machine.name,
       .host = config.machine.host,
       .link_address = config.link.address.text(),
+      .runs_guest = !config.is_keeper(),
       .service_address = service.address,
       .mac = own_mac(config),
       .shared_mac = shared_mac(config),
@@ -57,14 +58,12 @@ replica::Settings replica_settings(const config::Config& config) {
       .max_connections = row_of(guest::Limit::kConnections).most,
       .warm_spare = config.machine.warm_spare,
       .pause_when_alone = service.when_alone == config::Reaction::kPause,
-      .alone_when_overloaded = service.when_overloaded == config::OverloadReaction::kAlone,
       .restarts_server = config.guest.restart,
       .pause_without_arbiter = service.when_arbiter_lost == config::Reaction::kPause,
       .stores = config.storage.is_on(),
       .logs_input = config.storage.mode == config::StorageMode::kLog,
       .logs_unread_code = config.storage.log_unread_code,
       .save_beside_log_every = config.storage.checkpoint_every,
-      .wait_for_other_disk = config.storage.wait_for_other_disk,
       .checkpoint_spacing = periodic ? config.checkpoint.period : config.checkpoint.spacing,
       .heartbeat = config.timing.heartbeat,
       .peer_timeout = config.timing.peer_timeout,
@@ -74,6 +73,8 @@ replica::Settings replica_settings(const config::Config& config) {
       .max_frames_per_s = service.max_frames_per_s,
       .lag_limit = config.timing.lag_limit,
       .hold_limit = config.timing.hold_limit};
+  if (service.keeper && !config.is_keeper())
+    settings.seat_addresses.push_back(service.keeper->text());
   if (settings.subnet) settings.local_subnets.push_back(*settings.subnet);
   // A pair that pauses without the arbiter needs its word before the last has run out.
   settings.touch_interval = settings.pause_without_arbiter

@@ -103,11 +103,9 @@ std::optional<std::string> sign_of_other(const config::Config& config, const Cen
 }
 
 std::set<std::string> addresses_in(const std::optional<replica::Record>& record) {
-  if (!record) return {};
-  std::set<std::string> addresses{record->primary.address};
-  if (record->backup) addresses.insert(record->backup->address);
-  if (record->standby) addresses.insert(record->standby->member.address);
-  for (const replica::Disk& disk : record->disks) addresses.insert(disk.address);
+  std::set<std::string> addresses;
+  for (const auto& [name, address] : record.value_or(replica::Record{}).machines())
+    addresses.insert(address);
   return addresses;
 }
 
@@ -116,25 +114,22 @@ void note_disks(const std::optional<replica::Record>& record, Census& census) {
   for (const replica::Disk& disk : record->disks) census.disks.insert(disk.machine);
 }
 
-// Gives the addresses of the machines that the members know of. Those of the spares that have
-// introduced themselves go to `spares`.
-std::set<std::string> ask_members(const config::Config& config, Census& census,
-                                  std::set<std::string>& spares) {
+// Gives the addresses of the machines that the members know of.
+std::set<std::string> ask_members(const config::Config& config, Census& census) {
   io::Etcd etcd(config.arbiter, config.arbiter.timeout);
   std::vector<io::EtcdReply> replies = etcd.recall_everywhere(record_key(config));
   // Those that answered before most had were not all believed.
   if (std::ranges::count(replies, io::EtcdReply::Outcome::kUnknown, &io::EtcdReply::outcome) != 0)
     replies = etcd.recall_everywhere(record_key(config));
   for (size_t member = 0; member < replies.size(); ++member) {
-    const replica::ArbiterReply reply = from_etcd(0, replies[member]);
-    if (reply.outcome == replica::ArbiterReply::Outcome::kUnknown)
+    if (replies[member].outcome == io::EtcdReply::Outcome::kUnknown)
       census.silent.push_back(config.arbiter.endpoints.at(member));
-    if (auto record = replica::decode_record(reply.text.value_or("")))
-      census.remembered.push_back(*record);
-    for (const std::string& text : reply.notices) {
-      auto notice = replica::decode_testimony(text);
-      if (notice && notice->record) census.remembered.push_front(*notice->record);
-      if (notice && !notice->record) spares.insert(notice->witness.address);
+    for (const auto& [key, text] : replies[member].listing) {
+      if (!is_notice(key)) {
+        if (auto record = replica::decode_record(text)) census.remembered.push_back(*record);
+      } else if (auto notice = replica::decode_testimony(text); notice && notice->record) {
+        census.remembered.push_front(*notice->record);
+      }
     }
   }
   std::set<std::string> addresses;
@@ -142,8 +137,8 @@ std::set<std::string> ask_members(const config::Config& config, Census& census,
   return addresses;
 }
 
-// A fleet's spare knows nobody, and its replicas are slow to post their notices. But their agents
-// say what they work for, even to an etcd that the replicas don't use yet.
+// A fleet's spare knows nobody. But the agents say what they work for, even to an etcd that the
+// replicas don't use yet.
 void add_fleets_machines(const config::Config& config, std::set<std::string>& addresses) {
   const std::string folder = etcd_folder(config) + fleet::kMachinesFolder;
   const io::EtcdReply reply =
@@ -202,17 +197,15 @@ std::set<std::string> find_at_same_address(const config::Config& config, const L
   return found;
 }
 
-// Those that answer name further machines, which are asked too. A spare that nobody else names may
-// have gone for good, so its silence says nothing.
+// Those that answer name further machines, which are asked too.
 void ask_machines(const config::Config& config, const std::set<std::string>& first,
-                  std::set<std::string> spares, Census& census) {
+                  Census& census) {
   const Doorbell doorbell;
   io::LinkBroker broker(config.link, &doorbell, /*listens=*/false);
   std::vector<std::string> asked;
   std::vector<std::string> silent;
   size_t answered = 0;
   auto ask = [&](const std::string& address) {
-    spares.erase(address);
     auto parsed = config::SocketAddress::parse(address);
     if (!parsed || asked.size() == kMaxAsked || std::ranges::count(asked, address) != 0) return;
     broker.ask(*parsed, asked.size());
@@ -220,9 +213,6 @@ void ask_machines(const config::Config& config, const std::set<std::string>& fir
   };
   ask(config.link.address.text());
   std::ranges::for_each(first, ask);
-  const std::set<std::string> unnamed = spares;
-  std::ranges::for_each(unnamed, ask);
-  spares = unnamed;
   while (answered < asked.size()) {
     const auto [index, text, nothing_listens] = next_answer(broker, doorbell);
     ++answered;
@@ -241,26 +231,30 @@ void ask_machines(const config::Config& config, const std::set<std::string>& fir
       census.holders.push_back(*testimony);
     }
   }
-  std::erase_if(silent, [&](const std::string& address) { return spares.contains(address); });
   census.silent_machines = !silent.empty();
   census.silent.insert(census.silent.end(), silent.begin(), silent.end());
 }
 
 Census take_census_from(const config::Config& config, std::set<std::string> addresses) {
   Census census;
-  std::set<std::string> spares;
-  addresses.merge(ask_members(config, census, spares));
+  addresses.merge(ask_members(config, census));
   // After a reboot and a loss of etcd, only the disk may know of the others.
   census.kept = replica::decode_record(read_kept_record(kept_record_file(config)));
   addresses.merge(addresses_in(census.kept));
   note_disks(census.kept, census);
   for (const replica::Record& record : census.remembered) note_disks(record, census);
   if (config.in_fleet()) add_fleets_machines(config, addresses);
-  ask_machines(config, addresses, std::move(spares), census);
+  ask_machines(config, addresses, census);
   return census;
 }
 
 }  // namespace
+
+std::vector<replica::Record> Census::records() const {
+  std::vector<replica::Record> all(remembered.rbegin(), remembered.rend());
+  if (kept) all.push_back(*kept);
+  return all;
+}
 
 std::optional<replica::Testimony> ask_machine(const config::Config& config,
                                               const std::string& address) {

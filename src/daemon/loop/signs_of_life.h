@@ -13,6 +13,8 @@ namespace abreast::daemon {
 
 // What every member of etcd remembers, and what the machines say that anybody knows of.
 struct Census {
+  std::vector<replica::Record> records() const;  // the arbiter's first
+
   std::deque<replica::Record> remembered;   // notices first, since those may be of long ago
   std::optional<replica::Record> kept;      // on this machine's disk
   std::optional<replica::Testimony> own;    // this machine's, if it has the state

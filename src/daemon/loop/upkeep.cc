@@ -40,7 +40,7 @@ std::optional<config::StorageKey> key_in_file(const config::Storage& storage) {
 Upkeep::Upkeep(const config::Config& config, io::EtcdAccess access, Users users)
     : config_(config),
       users_(std::move(users)),
-      storage_key_(key_in_file(config.storage)),
+      storage_key_(config.needs_key() ? key_in_file(config.storage) : std::nullopt),
       latest_(config),
       in_use_{.etcd = std::move(access), .settings = config.machine.text},
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -84,6 +84,7 @@ std::vector<std::string> Upkeep::look(const std::stop_token& stop) {
     const std::lock_guard lock(mutex_);
     in_use_.settings = latest_.machine.text;
   });
+  renew_keeper();
   attempt("The link's earlier certificates", [&] { renew_link(latest_.link); });
   attempt("The earlier settings for etcd", [&] { renew_etcd(latest_.arbiter, stop); });
   attempt("The store and its earlier key", [&] { check_storage_key(latest_.storage); });
@@ -130,6 +131,18 @@ void Upkeep::check_storage_key(const config::Storage& storage) const {
   throw Error(fmt::format(
       "{} now has another key, which won't open the store at the next start: put the old one back.",
       storage.key_file.string()));
+}
+
+// A fleet's service has it in a file of its own, of whose mistakes the agent warns.
+void Upkeep::renew_keeper() {
+  try {
+    const auto named =
+        config_.in_fleet()
+            ? config::load_config(config_.machine.file, config_.service.name).service.keeper
+            : latest_.service.keeper;
+    if (std::exchange(keeper_, named) != named) users_.keeper(named);
+  } catch (const Error&) {  // The earlier one stays in use.
+  }
 }
 
 void Upkeep::renew_link(const config::Link& link) {
@@ -224,9 +237,10 @@ void Upkeep::post_notice(const io::EtcdAccess& access, const std::stop_token& st
   const ConfigWithCredentials present(config_, in_use_);
   const auto own = ask_machine(present.get(), config_.link.address.text());
   if (!own || !own->record) return;
-  const replica::ArbiterRequest notice{.kind = replica::ArbiterRequest::Kind::kPostNotice,
-                                       .next = encode_testimony(*own)};
-  if (ask(access, to_etcd(config_, notice), stop).outcome == Outcome::kUnknown) return;
+  const io::EtcdRequest notice{.key = notice_key(config_),
+                               .kind = io::EtcdRequest::Kind::kOverwrite,
+                               .new_value = encode_testimony(*own)};
+  if (ask(access, notice, stop).outcome == Outcome::kUnknown) return;
   if (!std::exchange(notice_posted_at_, Clock::now()))
     spdlog::info(
         "The etcd that the new settings lead to has been told that this replica has a state.");

@@ -1,6 +1,7 @@
-// Takes up renewed certificates, passwords and members of etcd while the process runs, since the
-// last replica can't be restarted for them. It rereads the machine's file, and those that it names,
-// on a thread of its own. What is new is tried first, and the old stays in use until it works.
+// Takes up renewed certificates, passwords, members of etcd and keepers while the process runs,
+// since the last replica can't be restarted for them. It rereads the machine's file, and those that
+// it names, on a thread of its own. What is new is tried first, and the old stays in use until it
+// works.
 #pragma once
 
 #include <condition_variable>
@@ -22,6 +23,7 @@ class Upkeep {
     std::function<void(io::TlsContext)> link;
     std::function<void(io::EtcdAccess)> etcd;
     std::function<bool()> is_locked_out;  // of etcd, by what is in use
+    std::function<void(std::optional<config::SocketAddress>)> keeper = [](auto) {};  // a new one
   };
 
   // `config` must outlive it. `access` is what its user has now.
@@ -47,6 +49,7 @@ class Upkeep {
   void run(const std::stop_token& stop);
   std::vector<std::string> look(const std::stop_token& stop);
   std::vector<std::string> watch_expiry();
+  void renew_keeper();
   // These throw Error.
   void check_storage_key(const config::Storage& storage) const;
   void renew_link(const config::Link& link);
@@ -64,6 +67,7 @@ class Upkeep {
   const Users users_;
   const std::optional<config::StorageKey> storage_key_;  // in use, if it came from a file
   config::Config latest_;  // that could be read. Only its files and its arbiter count
+  std::optional<config::SocketAddress> keeper_ = config_.service.keeper;
   // Changed only under the mutex. The link's are missing at first, as its files may have changed
   // since it read them.
   Credentials in_use_;

@@ -9,6 +9,9 @@
 
 namespace abreast::daemon {
 
+// A main loop that has not come round for this long.
+inline constexpr Duration kLoopIsStuckAfter = 2s;
+
 class Watchdog {
  public:
   // All are called on the watchdog's thread, and only while it exists.

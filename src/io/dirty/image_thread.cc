@@ -21,8 +21,6 @@ ImageThread::ImageThread(Setup setup, Role role, uint64_t epoch, bool switched_o
       verdicts_(setup.verdicts),
       backup_runs_(setup.backup_runs),
       spin_(setup.spin),
-      store_(setup.store),
-      journal_(setup.journal),
       journals_(setup.journals),
       plan_(std::move(setup.plan)),
       news_(kMaxQueued, &setup.doorbell) {
@@ -74,10 +72,8 @@ void ImageThread::start(Role role, uint64_t epoch, bool switched_over) {
     checkpoint::PageHashKey key;
     ABREAST_CHECK(RAND_priv_bytes(key.data(), key.size()) == 1);
     sender_.emplace(std::move(setup), key, random_number(), verdicts_ != nullptr);
-  } else if (role == Role::kLoader && journals_ != nullptr) {
-    loader_.emplace(std::move(setup), *journals_, plan_);
   } else if (role == Role::kLoader) {
-    loader_.emplace(std::move(setup), *store_, *journal_);
+    loader_.emplace(std::move(setup), *journals_, plan_);
   } else {
     Verifier* verifier = verdicts_ != nullptr ? &verifier_.emplace(image_, *verdicts_) : nullptr;
     receiver_.emplace(std::move(setup), backup_runs_, verifier);

@@ -36,11 +36,8 @@ class ImageThread {
     Verdicts* verdicts = nullptr;  // if checkpoints are to be verified
     bool backup_runs = true;       // between checkpoints, from its first on
     Duration spin{};
-    const Doorbell& doorbell;  // rung when there is news
-    // For a loader: these two, or else the image's `journals` and perhaps a plan.
-    store::Store* store = nullptr;
-    store::Journal* journal = nullptr;
-    store::Journals* journals = nullptr;
+    const Doorbell& doorbell;             // rung when there is news
+    store::Journals* journals = nullptr;  // these two for a loader
     std::optional<store::LoadPlan> plan;
   };
 
@@ -100,8 +97,6 @@ class ImageThread {
   bool backup_runs_;
   const Duration spin_;
   ThreadPool pool_{spin_};
-  store::Store* const store_;
-  store::Journal* const journal_;
   store::Journals* const journals_;
   const std::optional<store::LoadPlan> plan_;
   std::optional<TlsImageLink> link_;

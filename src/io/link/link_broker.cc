@@ -99,7 +99,9 @@ void LinkBroker::take_callers(LinkReception& reception, Time now) {
 
 void LinkBroker::take_up(TlsContext context) { renewals_.post(std::move(context)); }
 
-config::SocketAddress LinkBroker::address() const { return local_address(listener_); }
+config::SocketAddress LinkBroker::address() const {
+  return listens_ ? local_address(listener_) : config::SocketAddress{};
+}
 
 void LinkBroker::run() {
   pthread_setname_np(pthread_self(), "abreast-link");

@@ -99,6 +99,8 @@ void SeatLines::look_after_lines() {
     const bool is_wanted = std::ranges::count(wanted_, line.seat, &Wanted::seat) > 0;
     line.is_ending |= line.is_stalled && (!is_wanted || has_sound_line(line.seat));
   }
+  // A process that doesn't listen yet, as a fleet's warm copy, has no address to be answered at.
+  if (!wanted_.empty() && broker_.address().port == 0) return;
   for (Wanted& wanted : wanted_) {
     if (!has_sound_line(wanted.seat) && !std::exchange(wanted.is_dialling, true))
       broker_.dial_seat(lane_, wanted.seat);

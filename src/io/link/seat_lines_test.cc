@@ -11,8 +11,8 @@ namespace {
 using testing::HasSubstr;
 
 struct Seat {
-  explicit Seat(const config::Link& link)
-      : broker(link, nullptr),
+  explicit Seat(const config::Link& link, bool listens = true)
+      : broker(link, nullptr, listens),
         lines(broker, Lane::kMessages, [this](const config::SocketAddress& seat, Bytes message) {
           heard_from = seat;
           heard.push_back(as_text(message));
@@ -96,6 +96,16 @@ TEST_F(Seats, ASeatThatComesBackIsDialledAgain) {
   b_.emplace(of_b_);
   tell(a_, *b_, "again");
   EXPECT_EQ(a_.lines.trouble_with(b_->address), "");
+}
+
+TEST_F(Seats, OneThatListensLateIsAnsweredAtItsAddress) {
+  b_.emplace(of_b_, false);
+  b_->lines.keep_dialled({a_.address});
+  pass_time(300ms);
+  b_->broker.listen();
+  b_->address = b_->broker.address();
+  tell(*b_, a_, "late");
+  EXPECT_EQ(a_.heard_from, b_->address);
 }
 
 TEST_F(Seats, ALineThatThePathHasForgottenIsReplaced) {

@@ -43,16 +43,14 @@ Time Checkpointer::advance() {
   count_wait();
   if (last_confirmed_ == 0) {
     const uint64_t progress = image_.resynced_bytes() + image_.delivered_image_bytes();
-    const bool has_moved = std::exchange(resync_progress_, progress) != progress;
-    if (has_moved) resync_moved_at_ = clocks_.awake;
-    join_watch_.update(has_moved || wants_cut() || is_parking() ? 0ms : UINT16_MAX * 1ms);
+    if (std::exchange(resync_progress_, progress) != progress) resync_moved_at_ = clocks_.awake;
   }
   if (controller_.guest_is_saturated() || controller_.has_backlog())
     twins_rest_.put_off_waking(clocks_.now);
   requested_ |= clocks_.now >= twins_rest_.ends_at().value_or(Time::max());
   // An ack from before the last install tells of drift that is gone.
   const Duration rest = last_pause_ + (may_hang_unseen_ ? tuning::kCompareWaitsEvery : Duration{});
-  bool drifted = peer_.last_ack().stale_bytes > tuning::kMaxStaleBytes &&
+  bool drifted = peer_.last_ack().stale_bytes > controller_.most_drift_bytes() &&
                  Time(Duration(peer_.last_ack().heartbeat_sent_ns)) > confirmed_at_ + rest;
   if (step_ != Step::kIdle || capturing_ || !(needed_ || drifted || requested_ || for_disks_))
     return Time::max();

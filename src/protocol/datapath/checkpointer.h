@@ -13,7 +13,6 @@
 
 #include "base/histogram.h"
 #include "protocol/datapath/batcher.h"
-#include "protocol/datapath/join_watch.h"
 #include "protocol/flow/controller.h"
 #include "protocol/flow/twins_rest.h"
 #include "protocol/link/peer.h"
@@ -99,10 +98,6 @@ class Checkpointer {
   bool outruns_joiner() const { return outrun_ && last_confirmed_ == 0; }
   // The first copy has got nowhere for so long that another machine should have its turn.
   bool resync_is_stuck() const;
-  // For how long it has waited in vain for the link to carry more of the first checkpoint.
-  uint16_t join_still_ms() const {
-    return last_confirmed_ == 0 ? static_cast<uint16_t>(join_watch_.still_for() / 1ms) : 0;
-  }
 
  private:
   enum class Step { kIdle, kPreparing, kReady, kParking };
@@ -130,7 +125,6 @@ class Checkpointer {
   const Controller& controller_;
 
   TwinsRest twins_rest_{settings_.storm};
-  JoinWatch join_watch_{image_, clocks_};
   Step step_ = Step::kPreparing;
   bool allows_rest_ = false;
   bool may_race_ = false;

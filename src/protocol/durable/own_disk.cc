@@ -33,34 +33,29 @@ std::optional<ServiceDescription> decode_description(const std::string& text) {
 }
 
 void OwnDisk::start_over() {
-  if (!settings_.stores) return;
   first_ticket_ = last_ticket_ + 1;
   unsaved_.clear();
   aside_.clear();
-  saved_ = {};
+  saved_ = {.state = settings_.stores ? DiskHealth::kCatchingUp : DiskHealth::kNone};
   logged_batch_ = 0;
   set_awaited(false);
 }
 
-void OwnDisk::describe(const Record& record, const Cut& cut, Guest& guest) {
-  if (!settings_.stores) return;
+void OwnDisk::describe(const store::Term& term, const Cut& cut, Guest& guest) {
   // Their memory never came, but each manifest builds on the last.
   for (const store::Manifest& manifest : aside_) tell_store(manifest);
   aside_.clear();
-  tell_store(
-      make_manifest(record, cut, guest.rewriter().take_unsaved(last_ticket_ < first_ticket_)));
+  tell_store(make_manifest(term, cut, guest.rewriter().take_unsaved(last_ticket_ < first_ticket_)));
 }
 
 // The twins have not differed, so they have made the same RSTs.
-void OwnDisk::describe_aside(const Record& record, const Cut& cut, Guest& guest,
+void OwnDisk::describe_aside(const store::Term& term, const Cut& cut, Guest& guest,
                              const std::vector<lockstep::Offset>& changes) {
-  if (!settings_.stores) return;
   guest.rewriter().note_unsaved(changes);
-  aside_.push_back(make_manifest(record, cut, changes));
+  aside_.push_back(make_manifest(term, cut, changes));
 }
 
 void OwnDisk::give_aside() {
-  if (!settings_.stores) return;
   tell_store(aside_.front());
   aside_.pop_front();
   on_given();
@@ -71,10 +66,10 @@ void OwnDisk::tell_store(const store::Manifest& manifest) {
   environment_.describe_checkpoint(manifest);
 }
 
-store::Manifest OwnDisk::make_manifest(const Record& record, const Cut& cut,
+store::Manifest OwnDisk::make_manifest(const store::Term& term, const Cut& cut,
                                        const std::vector<lockstep::Offset>& offsets) {
   store::Manifest manifest{.ticket = ++last_ticket_,
-                           .mark = {{record.restoration, record.epoch, cut.batch},
+                           .mark = {{term.restoration, term.epoch, cut.batch},
                                     cut.stamp_ns,
                                     environment_.wall_clock_ns()},
                            .replaces_table = last_ticket_ == first_ticket_,
@@ -116,7 +111,7 @@ void OwnDisk::restore_connections(const store::Mark& mark, Time taken_at, Guest&
 }
 
 void OwnDisk::on_given() {
-  if (told_ticket_ && unsaved_.size() < kMaxTimedCheckpoints)
+  if (settings_.stores && told_ticket_ && unsaved_.size() < kMaxTimedCheckpoints)
     unsaved_.emplace_back(*told_ticket_, clocks_.awake);
 }
 
@@ -165,6 +160,7 @@ StorageStatus OwnDisk::status(const std::optional<Record>& record) const {
                : saved_.state == DiskHealth::kSlow  ? DiskState::kSlow
                : is_listed                          ? DiskState::kCounts
                                                     : DiskState::kCatchingUp;
+  if (told.state >= DiskState::kSlow) std::erase(told.disks_that_count, settings_.name);
   told.note = status.trouble;
   told.saved_batch = status.saved.batch;
   told.written_bytes = status.written_bytes + environment_.ring_status().written_bytes;
@@ -182,9 +178,7 @@ Duration OwnDisk::time_for_writes(Duration step, uint64_t written_bytes) {
   const double least =
       std::clamp(tuning::kLoadedDiskOverUsual * usual_bytes_per_second_.value(),
                  tuning::kLeastLoadedDiskBytesPerSecond, tuning::kSoundDiskBytesPerSecond);
-  return is_slow_ || settings_.alone_when_overloaded
-             ? Duration{}
-             : duration_cast<Duration>(1s * (added / least));
+  return is_slow_ ? Duration{} : duration_cast<Duration>(1s * (added / least));
 }
 
 // A first checkpoint may bring the whole image. It takes its time, unless it is awaited and stands

@@ -8,7 +8,7 @@
 #include "protocol/egress/recent_resets.h"
 #include "protocol/environment/storage_status.h"
 #include "protocol/flow/average.h"
-#include "protocol/membership/disk_roll.h"
+#include "protocol/link/clearance.h"
 
 namespace abreast::replica {
 
@@ -42,10 +42,11 @@ class OwnDisk {
   // The guest is about to hold another history than that of any checkpoint so far.
   void start_over();
   // Just before the image is captured or installed, with the guest's offsets as they are at `cut`.
-  void describe(const Record& record, const Cut& cut, Guest& guest);
+  // Also without storage, since a keeper may need it.
+  void describe(const store::Term& term, const Cut& cut, Guest& guest);
   // Likewise for a checkpoint that is kept aside, in which those offsets of the primary's changed.
   // The store is told only by give_aside(), just before it takes the oldest such checkpoint.
-  void describe_aside(const Record& record, const Cut& cut, Guest& guest,
+  void describe_aside(const store::Term& term, const Cut& cut, Guest& guest,
                       const std::vector<lockstep::Offset>& changes);
   void give_aside();
   // The guest has been loaded with the checkpoint of `mark`, which was taken at `taken_at`.
@@ -71,7 +72,7 @@ class OwnDisk {
   StorageStatus status(const std::optional<Record>& record) const;
 
  private:
-  store::Manifest make_manifest(const Record& record, const Cut& cut,
+  store::Manifest make_manifest(const store::Term& term, const Cut& cut,
                                 const std::vector<lockstep::Offset>& offsets);
   void tell_store(const store::Manifest& manifest);
   void watch_log();

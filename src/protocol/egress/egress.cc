@@ -27,8 +27,7 @@ uint32_t flow_of(const wire::Segment& segment) {
 Egress::Egress(FramePort& port, const Settings& settings, const Clocks& clocks)
     : port_(port), settings_(settings), clocks_(clocks) {}
 
-void Egress::set_lease(Time until, Leave leave) {
-  leave_ = leave;
+void Egress::set_lease(Time until) {
   if (until == lease_until_) return;
   if (until > clocks_.now) {
     if (!has_lease()) leased_since_ = clocks_.now;
@@ -45,7 +44,7 @@ void Egress::silence() {
 }
 
 void Egress::send(const wire::MacAddress& hint, const wire::Segment& segment, bool repeat) {
-  if (!may_release()) return;
+  if (!has_lease()) return;
   if (hint == wire::MacAddress{} &&
       !wire::is_among(settings_.destinations, segment.destination, segment.destination_port)) {
     return;
@@ -100,7 +99,7 @@ void Egress::send_to(const wire::MacAddress& next_hop, MutableBytes frame) {
   const Bytes bytes = frame.subspan(wire::kEthernetHeaderBytes);
   const auto header = wire::parse_ip_header(bytes);
   const auto packet = wire::parse_packet(bytes);
-  if (header && may_release())
+  if (header && has_lease())
     port_.send_frame(frame, packet ? flow_of(packet->segment) : header->destination.value);
 }
 
@@ -148,8 +147,6 @@ void Egress::announce(const wire::MacAddress& mac) {
   if (!has_lease() || !due) return;
   announced_at_ = clocks_.now;
   wire::Arp request{false, mac, settings_.service_address, {}, settings_.service_address};
-  // Nobody else heeds that field. It tells a standby that it has not been overtaken: see Canvass.
-  if (leave_ == Leave::kAddress) request.target_mac = wire::kBroadcastMac;
   arp_frame(wire::kBroadcastMac, request);
   // An overlay's router learns from this where to send bare ACKs.
   if (mac == settings_.shared_mac && !settings_.replicas_are_neighbours)

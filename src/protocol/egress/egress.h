@@ -16,13 +16,10 @@ class Egress : public lockstep::Outlet {
   Egress(FramePort& port, const Settings& settings, const Clocks& clocks);
 
   // Nothing speaks for the service, not even ARP, except until a lease runs out.
-  // One for the address alone draws clients' frames here, and lets no segment leave.
-  enum class Leave { kAll, kAddress };
-  void set_lease(Time until, Leave leave = Leave::kAll);
+  void set_lease(Time until);
   // Also takes back the frames that are still on their way out of this machine.
   void silence();
   bool has_lease() const { return clocks_.now < lease_until_; }
-  bool may_release() const { return has_lease() && leave_ == Leave::kAll; }
 
   // Our TCP timestamp is the service's clock as its primary last read it, so that clients can tell
   // an old duplicate. They also drop whatever seems older than the last, so it must never go back
@@ -69,7 +66,6 @@ class Egress : public lockstep::Outlet {
   wire::MacAddress announced_mac_ = settings_.mac;
   Time moved_at_ = Time::min();  // when that last changed
   Time lease_until_ = Time::min();
-  Leave leave_ = Leave::kAll;
   Time leased_since_{};
   Time announced_at_ = Time::min();
   Time pings_paid_until_{};

@@ -16,17 +16,14 @@ class Outflow : public lockstep::Outlet {
   // `path_probe` must outlive it.
   explicit Outflow(PathProbe& path_probe) : path_probe_(path_probe) {}
 
-  // `outlet` must last until the next call of any of these, each of which empties the gate.
+  // `outlet` must last until the next call of either of these, each of which empties the gate.
   void direct_to(lockstep::Outlet& outlet) {
     discard();
     outlet_ = &outlet;
     is_alone_ = false;
   }
-  // Likewise, for output that no other machine holds.
-  void direct_alone_to(lockstep::Outlet& outlet) {
-    direct_to(outlet);
-    is_alone_ = true;
-  }
+  // No other seat holds what leaves from now on.
+  void set_alone(bool is_alone) { is_alone_ = is_alone; }
   void discard() {
     outlet_ = nullptr;
     gate_.clear();

@@ -44,45 +44,15 @@ using checkpoint::ImageEvent;
 struct ArbiterRequest {
   enum class Kind {
     kRead,
-    kSwap,
-    kCreate,
-    kRecall,      // what one `member` remembers, which takes no majority and may be out of date
-    kPostNotice,  // `next` replaces this machine's notice, which stands beside the record
-    kInspect,     // the life of one `member`
-    kPing,        // whether one `member` is up, which its reply tells by `is_complaint`
+    kLook,    // a swap that can't succeed, whose answer is as fresh as a write's
+    kSwap,    // writes `next` if the record is `expected`
+    kCreate,  // or if there is none
   };
 
   uint64_t id = 0;
   Kind kind = Kind::kRead;
-  // A swap writes only if the record is `expected`, and has been written at least `least_version`
-  // times and at most `most_version`.
   std::string expected;
-  int64_t least_version = 0;
   std::string next;
-  std::optional<int64_t> most_version;
-  size_t member = 0;
-  // Each writer has a tally beside the record. With `most_tally`, a swap demands that the tally is
-  // no higher, and adds one to it.
-  std::string writer;
-  std::optional<int64_t> most_tally;
-  Time send_by = Time::max();  // or it is dropped, with an unknown outcome
-  int64_t least_tally = 0;     // with `most_tally`, nor may it be lower than this
-  bool wants_notices = false;  // for a read
-  bool is_decisive = false;    // a write that changes the record, or the one that prepares for that
-  // If a swap succeeds, this replaces a second notice of its writer's: see SavedNotice. But a swap
-  // may land late, so it leaves a notice that sorts between these two, which was sent after it.
-  std::string saved;
-  std::string saved_ceiling;
-
-  bool replaces_saved(const std::string& notice) const {
-    return !saved.empty() && (notice <= saved || notice >= saved_ceiling);
-  }
-};
-
-// One process of a member of the arbiter.
-struct MemberLife {
-  std::string start;   // differs after a restart
-  uint64_t asked = 0;  // by anybody, since then
 };
 
 struct ArbiterReply {
@@ -91,18 +61,9 @@ struct ArbiterReply {
   uint64_t id = 0;
   Outcome outcome = Outcome::kUnknown;
   std::optional<std::string> text;  // the record as the request left it
-  int64_t version = 0;
-  std::vector<std::string> notices;  // for a recall, or a read that wants them
-  size_t members = 1;                // how many the arbiter has, whatever the outcome
-  std::string error;                 // why the outcome is unknown, for an operator
-  std::optional<int64_t> tally;      // the writer's, as the request left it
-  std::string term;           // changes whenever the arbiter has been restarted, and at other times
-  bool is_late = false;       // true all the same, but a takeover could not rely on such answers
-  bool is_complaint = false;  // the outcome is unknown, but a member said so
-  std::string member_id;      // of the one that recalled, or was inspected
-  std::optional<MemberLife> life;  // all that an inspection gives: its outcome stays unknown
-  size_t cluster_size = SIZE_MAX;  // by its own list, if that may differ from `members`
-  bool term_may_recur = false;     // so an unchanged one shows nothing
+  int64_t version = 0;              // counts its writes
+  std::string error;                // why the outcome is unknown, for an operator
+  bool is_late = false;  // true all the same, but a takeover could not rely on such answers
 };
 
 class GuestPort {

@@ -26,7 +26,6 @@ inline constexpr Duration kLongestSelfDoubt = 600ms;
 inline constexpr Duration kDefaultGuestTimeout = 300ms;
 inline constexpr Duration kDefaultLagLimit = 80ms;
 inline constexpr Duration kDefaultTouchInterval = 250ms;
-inline constexpr Duration kDefaultWaitForOtherDisk = Duration::max();
 inline constexpr Duration kDefaultSaveBesideLogEvery = 50ms;
 inline constexpr Duration kDefaultHoldLimit = 600ms;
 // The profile for quiet machines, on which no thread waits more than a few milliseconds for a core.
@@ -71,14 +70,12 @@ struct Settings {
   std::vector<wire::Order> least_limits;  // given to the guests on becoming the primary
   bool warm_spare = true;
   bool pause_when_alone = false;
-  bool alone_when_overloaded = false;
   bool restarts_server = false;  // see config::Guest::restart
   bool pause_without_arbiter = false;
   bool stores = false;            // see StorePort
   bool logs_input = false;        // see InputLog
   bool logs_unread_code = false;  // see config::Storage
   Duration save_beside_log_every = kDefaultSaveBesideLogEvery;
-  Duration wait_for_other_disk = kDefaultWaitForOtherDisk;  // see Recovery
 
   Duration checkpoint_spacing = kDefaultCheckpointSpacing;  // in periodic mode, the period
   Duration heartbeat = kDefaultHeartbeat;

@@ -22,7 +22,7 @@ inline constexpr std::array<const char*, 5> kDiskStateNames = {"none", "counts",
 struct StorageStatus {
   DiskState state = DiskState::kNone;
   std::string note;                           // a sentence on what is wrong with the disk, or empty
-  std::vector<std::string> disks_that_count;  // their machines, by the record
+  std::vector<std::string> disks_that_count;  // the replicas whose disks keep up
   uint64_t saved_batch = 0;                   // of the last checkpoint that this disk has synced
   uint64_t written_bytes = 0;
   uint64_t stored_bytes = 0;

@@ -159,9 +159,11 @@ void Controller::follow_work(const Readings& readings, Duration elapsed) {
   const Duration worth =
       std::max(carried_.update(now_, elapsed, readings.image_bytes, image_keeps_up),
                copied_.update(now_, elapsed, effort.pages, image_keeps_up));
-  if (settings_.alone_when_overloaded) return;
 
   const bool a_copier_is_loaded = copier_.is_loaded() || readings.backups_copier_is_loaded;
+  drift_bound_.update(now_, carried_.per_second(),
+                      effort.is_behind && !effort.awaits_disk && !a_copier_is_loaded &&
+                          resync_throttle() == checkpoint::Throttle::kNone);
   const Duration earns = std::max(a_copier_is_loaded ? 2 * elapsed : Duration{},
                                   effort.is_behind ? worth : Duration{});
   // What took long to send may take as long again to install.
@@ -204,9 +206,7 @@ void Controller::follow_delays(const Readings& readings) {
   // A request that took the primary's guest long takes its twin long too.
   const Duration twin_takes =
       duration_cast<Duration>(readings.lagging_batch_took * backups_slowness());
-  if (twin_takes > std::max(readings.backup_lag, guest_timeout()) &&
-      !settings_.alone_when_overloaded)
-    loaded_at_ = now_;
+  if (twin_takes > std::max(readings.backup_lag, guest_timeout())) loaded_at_ = now_;
   // To drop it for that wait would lose its twin as surely as the checkpoint would.
   if (readings.backup_suspects_primary) loaded_at_ = now_;
   unexplained_delay_ = std::min(replication_delay_, now_ - loaded_at_);
@@ -253,7 +253,7 @@ void Controller::ease_backlog(const Readings& readings, Causes causes) {
 
 // As far as the pair waits for it.
 double Controller::backups_slowness() const {
-  return knows_backups_guest_ && !settings_.alone_when_overloaded ? backups_speed_.slowness() : 1;
+  return knows_backups_guest_ ? backups_speed_.slowness() : 1;
 }
 
 // A guest that takes turns with the copy of its image must get through all the input that has
@@ -272,17 +272,13 @@ bool Controller::load_has_grown() const {
          backups_guest_busy_.per_second() > tuning::kMostlyBusy;
 }
 
-// A backup that has become much slower can't hide in a surge. Nor can one that always was, if the
-// operator would rather have the primary's speed.
+// A backup that has become much slower can't hide in a surge.
 bool Controller::is_in_surge() const {
-  const bool holds_primary_back = backups_speed_.slowness() >= tuning::kBackupHasSlowedAt;
-  return load_has_grown() && !backups_speed_.has_slowed(shares_) &&
-         !(settings_.alone_when_overloaded && holds_primary_back);
+  return load_has_grown() && !backups_speed_.has_slowed(shares_);
 }
 
 void Controller::judge_backup(const Readings& readings, Causes causes, Duration elapsed) {
-  const auto [own, replications] = causes;
-  const bool is_tracking = own == Cause::kTracking && settings_.alone_when_overloaded;
+  const Cause replications = causes.replications;
   const bool awaits_only_primary = readings.cut_awaits_guest &&
                                    readings.guest_lag > settings_.lag_limit &&
                                    readings.backup_lag < settings_.lag_limit;
@@ -293,19 +289,13 @@ void Controller::judge_backup(const Readings& readings, Causes causes, Duration 
   const Cause of_lag = heartbeats_wait_too ? Cause::kNetwork : replications;
   // A guest that is working off what something else kept from it adds nothing to the strain.
   const bool catches_up = of_lag == Cause::kBackup && backups_strain_.is_falling();
-  blame_.update(elapsed,
-                lags && !catches_up ? of_lag
-                : is_tracking       ? own
-                                    : Cause::kNone,
-                hold_limit() / 2);
+  blame_.update(elapsed, lags && !catches_up ? of_lag : Cause::kNone, hold_limit() / 2);
   // A path or a shared host slows for most of a second and comes back, and a drop would then stall
   // clients for longer than it did. So such delays count only by their share of the hold limit.
   const Duration delay = own_delay_ + replication_delay_;
   const bool is_behind = lags && replications != Cause::kNetwork && !is_in_surge();
-  const double weight =
-      is_behind && !is_tracking ? std::min(seconds(delay) / seconds(hold_limit()), 1.0) : 1;
-  backups_strain_.update(now_, duration_cast<Duration>(elapsed * weight), delay,
-                         is_behind || is_tracking);
+  const double weight = is_behind ? std::min(seconds(delay) / seconds(hold_limit()), 1.0) : 1;
+  backups_strain_.update(now_, duration_cast<Duration>(elapsed * weight), delay, is_behind);
 
   // A guest that crawls or hangs beside a healthy twin gets as long as the primary's would. One
   // that is only just starting on a backlog looks the same, but has not caused most of it.
@@ -449,8 +439,8 @@ void Controller::on_paired(const std::string& machine) {
 void Controller::on_backup_gone() {
   const bool short_lived = !has_lasted();
   // What goes with the guest will meet any backup. Anything else must first be seen to recur.
-  const bool recurs = verdict_ == Cause::kTracking || verdict_ == Cause::kImage ||
-                      verdict_ == Cause::kCapture || (short_lived && backoff_ > Duration{});
+  const bool recurs = verdict_ == Cause::kImage || verdict_ == Cause::kCapture ||
+                      (short_lived && backoff_ > Duration{});
   recurring_cause_ = recurs && verdict_ != Cause::kDetour ? verdict_ : std::nullopt;
   // One that clients don't hear will be no better for having lasted until then.
   backoff_ = backup_must_go() && (short_lived || verdict_ == Cause::kDetour)

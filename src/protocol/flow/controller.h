@@ -24,6 +24,7 @@
 #include "protocol/flow/backup_speed.h"
 #include "protocol/flow/brake.h"
 #include "protocol/flow/copier_watch.h"
+#include "protocol/flow/drift_bound.h"
 #include "protocol/flow/throughput.h"
 
 namespace abreast::replica {
@@ -171,6 +172,7 @@ class Controller {
   // A joiner has its first cut, and from now on holds output up.
   void on_paired(const std::string& machine);
   void on_backup_gone();
+  uint64_t most_drift_bytes() const { return drift_bound_.bytes(); }
 
  private:
   // For how long a delay has been over the limit without passing by itself.
@@ -257,6 +259,7 @@ class Controller {
   Time guest_worked_at_{};
   Throughput compared_{tuning::kUsualLoadAveragingTime};
   Throughput carried_{tuning::kUsualWorkAveragingTime, tuning::kLeastSoundBytesPerSecond};
+  DriftBound drift_bound_;
   Throughput copied_{tuning::kUsualWorkAveragingTime, tuning::kLeastSoundPagesPerSecond};
   Duration earned_{};  // for how much longer the work that has been done explains a wait
   Time loaded_at_{};   // when load last explained all of it

@@ -453,14 +453,21 @@ TEST_F(ImageIsBehind, ButThePairPartsIfTheLinkHasBecomeSlower) {
   EXPECT_NEAR(carry(10s, 5'000) / 1ms, 600, 5);
 }
 
+TEST_F(ImageIsBehind, AndTheTwinsMayDriftOnlyByWhatSuchALinkCarriesInAStall) {
+  EXPECT_EQ(controller.most_drift_bytes(), tuning::kMaxStaleBytes);
+  carry(3s, 25'000);
+  EXPECT_NEAR(controller.most_drift_bytes(), 10e6, 0.5e6);
+  readings.image_is_behind = readings.image_effort.is_behind = false;
+  readings.checkpoint_wait = {};
+  run(3s, [this] { readings.image_bytes += 1'000; });
+  EXPECT_NEAR(controller.most_drift_bytes(), 10e6, 0.5e6);
+  run(1s, [this] { readings.image_bytes += 200'000; });
+  EXPECT_EQ(controller.most_drift_bytes(), tuning::kMaxStaleBytes);
+}
+
 TEST_F(ImageIsBehind, AlsoInTheMiddleOfSuchALoad) {
   carry(300ms, 100'000);
   EXPECT_LT(carry(10s, 0), 1s);
-}
-
-TEST_F(ImageIsBehind, OrIfTheOperatorWouldRatherGoAlone) {
-  settings.alone_when_overloaded = true;
-  EXPECT_NEAR(carry(10s, 100'000) / 1ms, 600, 5);
 }
 
 TEST_F(ControllerTest, BackupIsNotChargedWhileACutAwaitsThePrimarysGuest) {
@@ -680,17 +687,7 @@ TEST_F(ControllerTest, NorIfTrackingWritesIsMostOfIt) {
   EXPECT_EQ(controller.cause(), Cause::kTracking);
 }
 
-TEST_F(ControllerTest, UnlessTheOperatorWouldRatherGoAlone) {
-  settings.alone_when_overloaded = true;
-  backups_guest_busy = 1ms;
-  faults = 150;
-  run(10s, falling_behind(100us));
-  EXPECT_EQ(controller.backup_must_go(), Cause::kTracking);
-  EXPECT_LT(readings.input_wait, 200ms);  // when clients would send again
-}
-
-TEST_F(ControllerTest, EvenThenNotWhileTheGuestIsCatchingUp) {
-  settings.alone_when_overloaded = true;
+TEST_F(ControllerTest, NorWhileTheGuestIsCatchingUp) {
   backups_guest_busy = 1ms;
   faults = 150;
   readings.input_wait = 400ms;
@@ -918,11 +915,8 @@ TEST(Pacer, DoesNotFloodANetworkThatWasFullAMomentAgo) {
   EXPECT_NEAR(pace_after(2s, 0ms), 102'000, 100);
 }
 
-// The parameter says whether the operator would rather go alone.
-class BacklogTest : public support::PairFixture, public ::testing::WithParamInterface<bool> {
+class BacklogTest : public support::PairFixture {
  protected:
-  BacklogTest() : PairFixture({.alone_when_overloaded = GetParam()}) {}
-
   // Each millisecond A reads five segments twice over, all 300 ms late, and takes so many faults.
   void run_with_backlog(Duration time, uint64_t faults, const std::string& payload = "x") {
     for (Time end = pair.now() + time; pair.now() < end; pair.run(1ms)) {
@@ -942,28 +936,26 @@ class BacklogTest : public support::PairFixture, public ::testing::WithParamInte
   uint32_t sequence_ = 0;
 };
 
-INSTANTIATE_TEST_SUITE_P(EitherSetting, BacklogTest, ::testing::Bool());
-
-TEST_P(BacklogTest, RepeatsDoNotPassForAFlood) {
+TEST_F(BacklogTest, RepeatsDoNotPassForAFlood) {
   run_with_backlog(1s, 4);
   EXPECT_TRUE(a().status().is_protected);
   EXPECT_THAT(a().status().note, ::testing::HasSubstr("the load is too much"));
   run_with_backlog(600ms, 7);
-  EXPECT_EQ(pair.arbiter.record().backup.has_value(), !GetParam());
+  EXPECT_TRUE(pair.arbiter.record().backup);
 }
 
-TEST_P(BacklogTest, AFloodOfLargePacketsCostsNoBackupThoughEachDirtiesTwoPages) {
+TEST_F(BacklogTest, AFloodOfLargePacketsCostsNoBackupThoughEachDirtiesTwoPages) {
   run_with_backlog(1s, 10, std::string(1400, 'x'));
   EXPECT_EQ(pair.arbiter.record().epoch, 1U);
 }
 
-TEST_P(BacklogTest, ItIsForgottenOncePacketsStop) {
+TEST_F(BacklogTest, ItIsForgottenOncePacketsStop) {
   run_with_backlog(5ms, 0);
   for (int step = 0; step < 1000; ++step, pair.run(1ms)) a().faults += 7;
   EXPECT_EQ(pair.arbiter.record().epoch, 1U);
 }
 
-TEST_P(BacklogTest, JoinWaitsForItToPassButNotForEver) {
+TEST_F(BacklogTest, JoinWaitsForItToPassButNotForEver) {
   pair.kill('B');
   run_with_backlog(300ms, 0);
   pair.restart('B');

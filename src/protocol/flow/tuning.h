@@ -178,44 +178,12 @@ inline constexpr Duration kTakeoverHelpedAfter = 1s;
 // A sick joiner is still better than none, so it is tried after this long.
 inline constexpr Duration kSickJoinerWaits = 10s;
 
-// Pairing before answering: see standby.h.
+// Who joins next.
 
-// The window ends this long after the oldest output was held. By then the address must be where it
-// will stay, since clients repeat at 1.4 s, and then only at 3.
-inline constexpr Duration kPairingDeadline = 1100ms;
-// A primary has its clients' requests, so it can wait this much longer for a pair that may yet
-// form. After a late verdict, only the second is left of their 2 s.
-inline constexpr Duration kOvertime = 500ms;
-inline constexpr Duration kLeastOvertime = 300ms;
-// A machine that has asked for this one's testimony may want to pair, for this long.
-inline constexpr Duration kCallerCountsFor = 700ms;
-// A join that gets nowhere for this long has had its turn. TCP repeats a segment sooner.
-inline constexpr Duration kJoinStandsStillAfter = 250ms;
-// However late the verdict or the claim came, there is time for one attempt. A warm spare of the
-// main load's needs about 200 ms.
-inline constexpr Duration kLeastPairingWindow = 300ms;
-// A primary that has gone alone for lack of time lets clients recover for this long, before a
-// joiner's first cut may hold them up again.
-inline constexpr Duration kRestAfterFailedPairing = 1s;
-// A primary has kept clients waiting for about this long when it says that it is sick.
-inline constexpr Duration kSicknessShowsAfter = 400ms;
 // A spare still counts for this long after its feed has ended, as that does at a switchover.
 inline constexpr Duration kSpareCountsFor = 3s;
-// A primary that does not answer a spare for this long has had its turn. One that does gets half of
-// its window, or the second.
-inline constexpr Duration kWinnerWelcomesWithin = 200ms;
-inline constexpr Duration kLeastTurn = 250ms;
-// From the end of that turn until the standby's claim is in the record, with the time that the
-// spare took to learn of the eviction.
-inline constexpr Duration kClaimLandsWithin = 150ms;
-constexpr Duration overtime_after(Duration window) {
-  return window <= kLeastTurn + kClaimLandsWithin ? kLeastOvertime : kOvertime;
-}
-// While a primary tries to pair, it writes the record this often, and each write lets it hold the
-// address for the second. Either replica takes the other for gone after so many writes in a row.
-inline constexpr Duration kTouchWhilePairingEvery = 25ms;
-inline constexpr Duration kPairingLeaseLasts = 250ms;
-inline constexpr int kWritesMissedByTheDead = 6;
+// A warm one reads the record a few times in this, so if it has not joined by then, it won't.
+inline constexpr Duration kWarmSpareJoinsWithin = 500ms;
 // If a second backup is as slow as the first within this time, the primary is left out instead.
 // After that neither it nor its successor tries so again for the second.
 inline constexpr Duration kTroubleRecursWithin = 10s;
@@ -362,11 +330,12 @@ inline constexpr size_t kMaxBytesInFlight = 4 << 20;
 inline constexpr size_t kMaxOutputInFlight = 4 << 20;
 inline constexpr size_t kMaxHeldBytes = 64 << 20;
 // Guests drift apart without any miscompare, and it all has to be put back in one pause some day.
-// This bounds that pause, but not while the twins' threads wait for different things.
+// This bounds that pause, but not while the twins' threads wait for different things. A link of
+// less than 1 Gbit/s lowers it: see DriftBound.
 inline constexpr uint64_t kMaxStaleBytes = 48 << 20;
 inline constexpr Duration kCompareWaitsEvery = 100ms;
-// After a takeover all of the drift goes to the disk and to the spare, before any answer leaves.
-inline constexpr uint64_t kStaleBytesThatStallTakeover = 160 << 20;
+// At this many times its bound, the drift would leave too little of the 2 s after a takeover.
+inline constexpr uint64_t kDriftStallsTakeoverAt = 3;
 // Even an idle guest gets batches, or nobody would notice that it had hung.
 inline constexpr Duration kIdleTick = 50ms;
 // So clients are not being served once a guest has been silent for longer, or output has waited as
@@ -464,6 +433,8 @@ inline constexpr uint64_t kMiscomparesInBurst = 50;
 inline constexpr Duration kMiscomparesAreForgottenAfter = 10s;
 // So a disk's failure shows in an idle service too, and the stored clock is never far behind.
 inline constexpr Duration kIdleSaveEvery = 1s;
+// After a failure all of this goes to a keeper before any answer leaves.
+inline constexpr uint64_t kMostBytesSinceAnchor = 8 << 20;
 // A disk is slow once it has been late for so long. The time is forgiven at that rate, and until
 // all of it has been, the disk stays slow.
 inline constexpr Duration kDiskIsLateAfter = 100ms;

@@ -44,7 +44,6 @@ template <> constexpr uint16_t kKind<Ping> = 20;
 template <> constexpr uint16_t kKind<Knock> = 21;
 template <> constexpr uint16_t kKind<wire::FileQuestion> = 22;
 template <> constexpr uint16_t kKind<wire::FileAnswer> = 23;
-template <> constexpr uint16_t kKind<Summons> = 24;
 template <> constexpr uint16_t kKind<Clearance> = 26;
 template <> constexpr uint16_t kKind<Saved> = 27;
 template <> constexpr uint16_t kKind<BatchFacts> = 32;
@@ -118,8 +117,6 @@ void send_body(LinkPort& link, const Message& message, const T& body, Channel us
   } else if constexpr (kIsList<T>) {
     const auto& [items] = body;
     send(channel, sizeof items.front(), bytes_of_all(items));
-  } else if constexpr (std::is_same_v<T, Summons>) {
-    send(channel, Summons::kBallastBytes, Buffer(Summons::kBallastBytes));
   } else if constexpr (std::is_empty_v<T>) {
     send(channel, 0);
   } else {

@@ -19,11 +19,11 @@
 #include "protocol/health/hearing.h"
 #include "protocol/health/path_probe.h"
 #include "protocol/health/triage.h"
+#include "protocol/link/clearance.h"
 #include "protocol/link/terms.h"
 #include "protocol/lockstep/divergence.h"
 #include "protocol/lockstep/rewriter.h"
 #include "protocol/lockstep/summary.h"
-#include "protocol/membership/disk_roll.h"
 #include "protocol/membership/history.h"
 #include "protocol/membership/obstacle.h"
 #include "protocol/membership/record.h"
@@ -53,7 +53,6 @@ struct Heartbeat {
   int64_t sent_ns = 0;        // by the primary's own clock, which only the primary ever reads
   int64_t stamp_ns = 0;       // the service's clock
   int64_t day_offset_ns = 0;  // the guests' time of day, less that
-  uint64_t restoration_to_await = 0;  // see ArbiterSession
   Health health = Health::kHealthy;
   uint8_t enrolled = 0;          // the record names the backup
   uint16_t unheard_ms = 0;       // since it last had a lease, less what it bears of that by itself
@@ -65,9 +64,9 @@ struct Heartbeat {
   int64_t timeout_ns = 0;  // the backup must bear a silence this long, which follows the round trip
   int64_t queueing_ns = 0;  // for the backup's Pacer
   uint16_t throttles_feed = 0;
-  uint16_t join_still_ms = 0;     // see JoinWatch
-  uint32_t guest_is_at_work = 0;  // see Controller::guest_off_work_for()
-  uint64_t sound_batch = 0;       // see RunawayGuard
+  uint16_t most_drift_mib = tuning::kMaxStaleBytes >> 20;  // see DriftBound
+  uint32_t guest_is_at_work = 0;                           // see Controller::guest_off_work_for()
+  uint64_t sound_batch = 0;                                // see RunawayGuard
   // The health section.
   GatewayNews gateway;
   DeliveryNews delivery;
@@ -182,8 +181,6 @@ struct HeartbeatAck {
   uint64_t stale_bytes = 0;
   // Once it has found the arbiter rolled back, it can't take over until the record has been
   // restored this many times.
-  uint64_t restoration_needed = 0;
-  uint64_t awaited_restoration = 0;  // the same, for a wipe too
   uint8_t reaches_clients = 0;
   uint8_t asks_for_switchover = 0;   // its operator wants a switchover
   uint8_t ready_for_switchover = 0;  // one is wanted, and the arbiter has just answered it
@@ -244,15 +241,6 @@ struct FeedOffer {
   Mode mode = Mode::kLockstep;
 };
 
-// From a spare to a standby: it can't pair with this epoch's primary. See standby.h.
-//
-// A claim strands the requests that the primary holds, and is worth that only if the claimant can
-// pair. So a summons is too large to arrive in time by a path that could carry no image. Its
-// ballast means nothing, and fits into TCP's first flight, so that distance doesn't delay it.
-struct Summons {
-  static constexpr size_t kBallastBytes = 12 << 10;
-};
-
 // From either.
 
 // Its last words, so that the other doesn't blame the link when that closes.
@@ -292,7 +280,7 @@ struct Convictions {
 using Body = std::variant<Welcome, Heartbeat, Input, Offsets, Cut, Hello, HeartbeatAck, Progress,
                           Divergences, Confirm, Withdraw, Summaries, Demoted, Promoted, Relay,
                           Reports, Detour, GuestLost, CrashSuspects, Convictions, FeedOffer, Ping,
-                          Knock, wire::FileQuestion, wire::FileAnswer, Clearance, Saved, Summons,
+                          Knock, wire::FileQuestion, wire::FileAnswer, Clearance, Saved,
                           ReleaseOffer, ReleaseAnswer, BatchFacts>;
 
 struct Message {
@@ -302,7 +290,7 @@ struct Message {
 };
 
 // Rises when a replica has to know whether its partner has a change: see docs/compatibility.md.
-inline constexpr uint32_t kLinkVersion = 28;
+inline constexpr uint32_t kLinkVersion = 29;
 
 void send_message(LinkPort& link, const Message& message);
 void send_to_spare(LinkPort& link, const Message& message);

@@ -119,7 +119,7 @@ TEST(Record, ComesBackAsItWasWritten) {
   Record record{UINT64_MAX, 1, 2, {"a", "a:1", UINT64_MAX - 1}, std::nullopt, "\"why\""};
   EXPECT_EQ(decode_record(encode_record(record)), record);
   record.backup = {"b", "b:1", 3};
-  record.standby = {{"d", "d:1", 6}, 2, 400};
+  record.standby = Member{"d", "d:1", 6};
   record.disks = {{"A", "10.0.0.1:7400", {0, 1, 5}}};
   EXPECT_EQ(decode_record(encode_record(record)), record);
 }

@@ -8,11 +8,12 @@
 #include "protocol/link/waits.h"
 #include "protocol/membership/obstacle.h"
 #include "protocol/membership/record.h"
+#include "protocol/seats/seats.h"
 
 namespace abreast::replica {
 
 // docs/configuration.md says what each means.
-enum class Restoration { kNotNeeded, kUnderWay, kAwaitsPartner, kNeedsConfirmation, kNoState };
+enum class Restoration { kNotNeeded, kUnderWay, kNeedsConfirmation, kNoState };
 
 struct Status {
   std::string role;
@@ -25,9 +26,11 @@ struct Status {
   bool wants_backup = false;
   Warmth spare = Warmth::kNone;  // the pair's, or on a spare its own
   std::optional<Record> record;
+  std::vector<OtherSeat> seats;
   std::string note;
   bool has_unsaved_order = false;  // of an operator's
   bool uses_input_log = false;     // on the primary: answers wait for that, and for no checkpoint
+  std::string keeper;              // likewise: the machine that keeps its commits just now, if any
   bool record_lost = false;
   Duration arbiter_silent_for{};
   std::optional<Duration> longest_silence;

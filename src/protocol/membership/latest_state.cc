@@ -4,50 +4,26 @@
 
 namespace abreast::replica {
 
-static store::Position end_of(store::Position checkpoint, uint64_t logged_batch) {
-  checkpoint.batch = std::max(checkpoint.batch, logged_batch);
-  return checkpoint;
-}
-
-bool is_ahead_of(const store::Position& checkpoint, const Record& record) {
-  return checkpoint > store::Position{record.restoration, record.epoch, UINT64_MAX};
-}
-
-void LatestState::hear_of(const std::optional<Record>& record) {
-  knows_later_record_ |= record && record->is_later_than(record_);
-}
-
-void LatestState::hear(const Testimony& testimony) {
-  hear_of(testimony.record);
-  hear_of(testimony.latest_seen);
-  a_disk_is_ahead_ |= testimony.disk_is_ahead && testimony.latest_seen == record_;
-}
-
-void LatestState::read_notice(std::string_view text) {
-  const std::optional<SavedNotice> saved = decode_saved_notice(text);
-  if (saved && saved->machine == machine_ && saved->lineage == record_.lineage &&
-      end_of(saved->position, saved->logged_batch) >= end_of(told_.position, told_.logged_batch))
-    told_ = *saved;
-  if (const std::optional<Testimony> notice = decode_testimony(text)) hear_of(notice->record);
-}
-
-bool LatestState::is_revival(const StoredState& state) const {
+bool is_revival(const StoredState& state, const Record& record) {
   return state.is_archive ||
-         (record_.reason == kRevivedReason && state.checkpoint.restoration < record_.restoration);
+         (record.reason == kRevivedReason && state.position.restoration < record.restoration);
 }
 
-std::optional<std::string> LatestState::flaw_of(const StoredState& state) const {
-  if (state.machine != machine_ && !is_revival(state)) return "is another machine's.";
-  const Disk* listed = record_.disk_of(machine_);
-  if (listed == nullptr) return "has an older state.";
-  // A revival gives up what was stored before it, and nothing that has been stored since.
-  const bool is_given_up = is_revival(state) && told_.position.restoration < record_.restoration;
-  const SavedNotice told = is_given_up ? SavedNotice{} : told_;
-  if (state.checkpoint < std::max(listed->since, told.position))
-    return "has lost checkpoints, as if it had been put back to an older copy.";
-  if (end_of(state.checkpoint, state.logged_batch) < end_of(told.position, told.logged_batch))
-    return "has lost the end of its input log, as if it had been put back to an older copy.";
-  return std::nullopt;
+// A record without seats goes by its list of disks, each of which had synced every answer.
+std::optional<std::string> flaw_of(const StoredState& state, const std::string& machine,
+                                   const Record& record, const store::Position& floor) {
+  const Disk* listed = record.disk_of(machine);
+  if (record.seats.empty()) {
+    if (state.machine != machine && !is_revival(state, record)) return "is another machine's.";
+    if (listed == nullptr) return "has an older state.";
+    if (state.position < listed->since)
+      return "has lost checkpoints, as if it had been put back to an older copy.";
+  }
+  // A revival gives up what was cleared before it, and nothing that has been since.
+  if (floor.restoration < record.restoration || state.position >= floor) return std::nullopt;
+  return state.position.epoch == floor.epoch && listed != nullptr
+             ? "has lost checkpoints, as if it had been put back to an older copy."
+             : "has an older state.";
 }
 
 }  // namespace abreast::replica

@@ -24,6 +24,7 @@ enum class Obstacle : uint8_t {
   kTwinHasDrifted,
   kReplicaWithoutStorage,
   kCertificateExpired,
+  kSeatAway,
   kOldRuntime,  // only the status has it
 };
 
@@ -37,7 +38,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 18> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 19> kObstacleWords = {{
     {"none", ""},
     {"backup_untested",
      "The backup has yet to show that it can reach the clients, and be dialled."},
@@ -65,10 +66,10 @@ inline constexpr std::array<ObstacleWords, 18> kObstacleWords = {{
      "The backup loses frames on the clients' network, and the primary does not, so clients would "
      "suffer after a takeover. Check its card, its cable and its port on the switch."},
     {"backup_on_trial", "The pair has been unable to keep a backup, and this one has yet to last."},
-    {"disk_catching_up", "One replica's disk has yet to catch up, so only the other's counts."},
+    {"disk_catching_up", "One replica's disk has yet to catch up, so a keeper stands in."},
     {"disk_struck",
-     "One replica's disk is slow, full or failing, so only the other's counts. If that machine is "
-     "lost in a power cut, so is the state."},
+     "One replica's disk is slow, full or failing, so a keeper stands in. If another machine fails "
+     "too, no answer can leave."},
     {"backup_fails_server",
      "The backup's machine has lately failed the server where the primary's has not, so the server "
      "may fail after a takeover. Check its disks and mounts. Its log names the file."},
@@ -77,11 +78,15 @@ inline constexpr std::array<ObstacleWords, 18> kObstacleWords = {{
      "a "
      "thread may have hung on the primary. If the server works as it should, restart the backup."},
     {"replica_without_storage",
-     "One replica has no storage, so after the other's loss no answer could leave until that was "
-     "back. Give both machines the same storage.mode."},
+     "One replica has no storage, so a power cut would leave only one disk with the state. Give "
+     "both "
+     "machines the same storage.mode."},
     {"certificate_expired",
      "A replica's certificate for the link or for etcd has expired, so it could make no new "
      "connection after a failure. Renew it."},
+    {"seat_away",
+     "One of the three seats is not heard, or cannot write, so no answer could leave after a "
+     "replica's loss. Start the spare or the keeper, and check its disk and its network."},
     {"old_runtime",
      "The server still has the runtime of 0.1.0, whose writes only Linux 6.7 or later can track. "
      "So "

@@ -10,20 +10,43 @@ namespace abreast::replica {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Predecessor, lineage, restoration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Disk, machine, address, since)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seat, name, address, id, is_successor, keeps)
 
 const Disk* Record::disk_of(const std::string& machine) const {
   const auto found = std::ranges::find(disks, machine, &Disk::machine);
   return found == disks.end() ? nullptr : &*found;
 }
 
-std::map<std::string, std::string> Record::claimants() const {
+const Seat* Record::seat_with(uint64_t id) const {
+  const auto found = std::ranges::find(seats, id, &Seat::id);
+  return found == seats.end() ? nullptr : &*found;
+}
+
+std::map<std::string, std::string> Record::holders() const {
   std::map<std::string, std::string> all;
   for (const Disk& disk : disks) all[disk.machine] = disk.address;
   // A record that an operator's command has made names no process.
   if (primary.incarnation != 0) all[primary.name] = primary.address;
   if (backup) all[backup->name] = backup->address;
-  if (standby) all[standby->member.name] = standby->member.address;
+  if (standby && seats.empty()) all[standby->name] = standby->address;
+  for (const Seat& seat : seats) {
+    if (seat.keeps) all[seat.name] = seat.address;
+  }
   return all;
+}
+
+std::map<std::string, std::string> Record::machines() const {
+  std::map<std::string, std::string> all = holders();
+  all.try_emplace(primary.name, primary.address);
+  if (standby) all.try_emplace(standby->name, standby->address);
+  for (const Seat& seat : seats) all[seat.name] = seat.address;
+  return all;
+}
+
+uint64_t Record::restoration_of(uint64_t other_lineage) const {
+  if (other_lineage == lineage) return restoration;
+  const auto ended = std::ranges::find(predecessors, other_lineage, &Predecessor::lineage);
+  return ended == predecessors.end() ? 0 : ended->restoration;
 }
 
 void Record::end(const Record& other) {
@@ -49,8 +72,8 @@ bool Record::replaces(const Record& other) const {
 
 bool Record::is_later_than(const Record& other) const {
   if (lineage != other.lineage) return replaces(other);
-  return std::tuple(restoration, epoch, !standby, disks_changed) >
-         std::tuple(other.restoration, other.epoch, !other.standby, other.disks_changed);
+  return std::tie(restoration, epoch, revision) >
+         std::tie(other.restoration, other.epoch, other.revision);
 }
 
 void to_json(nlohmann::json& json, const Member& member) {
@@ -65,8 +88,6 @@ void from_json(const nlohmann::json& json, Member& member) {
   member.host = json.value("host", "");
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyPlace, member, attempt, window_ms, is_sick)
-
 void to_json(nlohmann::json& json, const Record& record) {
   json = {{"lineage", record.lineage}, {"restoration", record.restoration},
           {"epoch", record.epoch},     {"primary", record.primary},
@@ -74,9 +95,11 @@ void to_json(nlohmann::json& json, const Record& record) {
   if (record.backup) json["backup"] = *record.backup;
   if (!record.predecessors.empty()) json["predecessors"] = record.predecessors;
   if (!record.disks.empty()) json["disks"] = record.disks;
-  if (record.disks_changed != 0) json["disks_changed"] = record.disks_changed;
+  if (!record.seats.empty()) json["seats"] = record.seats;
+  if (record.revision != 0) json["revision"] = record.revision;
+  if (record.serves_alone) json["serves_alone"] = true;
   if (record.restarts != 0) json["restarts"] = record.restarts;
-  if (record.standby) json["standby"] = *record.standby;
+  if (record.standby) json["standby"] = {{"member", *record.standby}};
 }
 
 void from_json(const nlohmann::json& json, Record& record) {
@@ -88,34 +111,15 @@ void from_json(const nlohmann::json& json, Record& record) {
   json.at("reason").get_to(record.reason);
   if (json.contains("predecessors")) json.at("predecessors").get_to(record.predecessors);
   if (json.contains("disks")) json.at("disks").get_to(record.disks);
-  record.disks_changed = json.value("disks_changed", uint64_t{0});
+  if (json.contains("seats")) json.at("seats").get_to(record.seats);
+  record.revision = json.value("revision", json.value("disks_changed", uint64_t{0}));
+  record.serves_alone = json.value("serves_alone", false);
   record.restarts = json.value("restarts", uint64_t{0});
-  if (json.contains("standby")) record.standby = json.at("standby").get<StandbyPlace>();
+  if (json.contains("standby")) record.standby = json.at("standby").at("member").get<Member>();
 }
 
 std::string encode_record(const Record& record) { return json_text(nlohmann::json(record)); }
 
 std::optional<Record> decode_record(std::string_view text) { return parse_json<Record>(text); }
-
-std::string encode_kept_record(const Record& record, bool is_hearsay, bool had_spare,
-                               bool is_newcomer) {
-  nlohmann::json json = record;
-  if (is_hearsay) json["hearsay"] = true;
-  if (had_spare) json["had_spare"] = true;
-  if (is_newcomer) json["newcomer"] = true;
-  return json_text(json);
-}
-
-bool is_first_hand(std::string_view kept) {
-  return decode_record(kept) && !nlohmann::json::parse(kept).contains("hearsay");
-}
-
-bool tells_of_spare(std::string_view kept) {
-  return decode_record(kept) && nlohmann::json::parse(kept).contains("had_spare");
-}
-
-bool is_newcomers(std::string_view kept) {
-  return !decode_record(kept) || nlohmann::json::parse(kept).contains("newcomer");
-}
 
 }  // namespace abreast::replica

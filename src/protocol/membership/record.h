@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "protocol/store/position.h"
+#include "protocol/store/holding.h"
 
 namespace abreast::replica {
 
@@ -32,55 +32,62 @@ struct Predecessor {
 };
 inline constexpr size_t kMaxPredecessors = 8;
 
-// The replica that has been put out, while the primary tries to pair with a spare. It has all that
-// has been released, so nothing more may be released for as long as the record names it.
-struct StandbyPlace {
-  Member member;
-  uint32_t attempt = 1;    // one more than the claims that have been made since the pair parted
-  uint32_t window_ms = 0;  // for how long after this swap the primary tries, before it goes alone
-  // Its guest or machine was measured to be the sick one, so the primary gets the whole window.
-  bool is_sick = false;
-
-  bool operator==(const StandbyPlace&) const = default;
-};
-
-// A machine's store, which holds all that has been released.
+// The store of a replica's machine.
 struct Disk {
   std::string machine;
   std::string address;    // of its link
-  store::Position since;  // what it had synced when it entered the list
+  store::Position since;  // in a record without seats: the least that it must hold
 
   bool operator==(const Disk&) const = default;
 };
 
+// One of the three that vote: see seats/voting.h. It belongs to a disk, or without storage to a
+// process, and so a machine that has lost that has no seat until it is given another.
+struct Seat {
+  std::string name;
+  std::string address;
+  uint64_t id = 0;
+  bool is_successor = false;  // there were three already: see seats/seating.h
+  bool keeps = false;         // its tail may have commits that only one replica's disk has
+
+  bool operator==(const Seat&) const = default;
+};
+
 struct Record {
   uint64_t lineage = 0;      // drawn when an operator creates the record
-  uint64_t restoration = 0;  // counts the times it was put back into an arbiter that had lost it
-  // Rises with each takeover and each going alone. At 0 nobody has served yet, and `primary` names
-  // only the machine that may start empty.
+  uint64_t restoration = 0;  // counts the times that an operator has revived a state
+  // Rises, perhaps by more than one, with each claim. At 0 nobody has served yet, and `primary`
+  // names only the machine that may start empty.
   uint64_t epoch = 0;
   Member primary;
   std::optional<Member> backup;
   std::string reason;                     // why this epoch began
   std::vector<Predecessor> predecessors;  // the latest last
-  // Only the primary changes these, by swaps that it counts and that begin no epoch: see DiskRoll.
+  // Those replicas' that have storage. In a record without seats, each has all that was released.
   std::vector<Disk> disks;
-  // Never beside a backup. It leaves within the epoch, when the primary pairs or goes alone.
-  std::optional<StandbyPlace> standby;
-  uint64_t disks_changed = 0;
+  // The replica that was put out, until there is a backup again. Its guest may be stale.
+  std::optional<Member> standby;
   uint64_t restarts = 0;  // counts the times that the server was started anew on its files
+  // None before the first epoch, in an operator's record, and in one of a release that had none.
+  std::vector<Seat> seats;
+  uint64_t revision = 0;      // counts the changes within the epoch, which only its primary makes
+  bool serves_alone = false;  // on an operator's word, until a second seat counts
 
-  bool stands_by(const Member& member) const { return standby && standby->member == member; }
-  // The replicas that have all that has been released. Only they may claim the service.
+  store::Term term() const { return {lineage, restoration, epoch}; }
+  bool stands_by(const Member& member) const { return standby == member; }
+  // The replicas that may claim the service with their guests.
   bool names(const Member& member) const {
     return primary == member || backup == member || stands_by(member);
   }
   const Disk* disk_of(const std::string& machine) const;  // or null
-  bool counts_only(const std::string& machine) const {
-    return disks.size() == 1 && disks.front().machine == machine;
-  }
-  // The machines that could write the next record, from memory or from a disk: addresses by names.
-  std::map<std::string, std::string> claimants() const;
+  const Seat* seat_with(uint64_t id) const;               // likewise
+  // These two give addresses by names. The holders are those whose word a cold start needs.
+  std::map<std::string, std::string> holders() const;
+  std::map<std::string, std::string> machines() const;
+  // Beyond each commit of its epoch. It stands for a guest that has all that was released in that.
+  store::Position end_of_epoch() const { return {restoration, epoch, UINT64_MAX}; }
+  // The greatest of that lineage's that it knows of.
+  uint64_t restoration_of(uint64_t other_lineage) const;
   // Counts `other` among the predecessors, and the predecessors of that. Where there are too many,
   // those of the last call stay.
   void end(const Record& other);
@@ -104,11 +111,5 @@ struct RestartOrder {
 // Equal records have equal text, which is what the arbiter compares.
 std::string encode_record(const Record& record);
 std::optional<Record> decode_record(std::string_view text);
-// For a machine's own disk: see Testimony for the flags. decode_record() reads these too.
-std::string encode_kept_record(const Record& record, bool is_hearsay, bool had_spare,
-                               bool is_newcomer);
-bool is_first_hand(std::string_view kept);
-bool tells_of_spare(std::string_view kept);
-bool is_newcomers(std::string_view kept);
 
 }  // namespace abreast::replica

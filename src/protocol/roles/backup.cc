@@ -15,6 +15,7 @@ Backup::Backup(Replica& replica)
     : Role(replica),
       guest_(*replica.guest),
       epoch_(replica.session->record().epoch),
+      term_(replica.session->record().term()),
       primary_(replica.session->record().primary),
       comparator_(replica.inherited_link ? *replica.comparator
                                          : replica.comparator.emplace(
@@ -24,6 +25,7 @@ Backup::Backup(Replica& replica)
       heard_at_(replica.clocks.awake) {
   replica.egress.silence();
   replica.outflow.direct_to(*this);
+  replica.outflow.gate().open_through(0);
   if (replica.settings.shared_mac) replay_log_.emplace(random_number(replica.environment));
   replica.health.shared_mac.copies.reset();
   replica.crash_trial.dismiss();
@@ -52,7 +54,7 @@ void Backup::send(Body body) {
 
 bool Backup::on_message(const Message& message) {
   // If the arbiter told it of the switchover first, the other's news of it are still to come.
-  bool old_news = message.epoch + 1 == epoch_ || std::holds_alternative<Promoted>(message.body);
+  bool old_news = message.epoch < epoch_ || std::holds_alternative<Promoted>(message.body);
   if (old_news) return switched_over_at_ != Time::min();
   if (message.epoch != epoch_) return false;
   if (const auto* suspects = std::get_if<CrashSuspects>(&message.body))
@@ -80,7 +82,8 @@ bool Backup::on_message(const Message& message) {
     return true;
   }
   if (const auto* clearance = std::get_if<Clearance>(&message.body)) {
-    clearance_ = *clearance;
+    durability_.on_clearance(*clearance);
+    has_clearance_ = true;
     keep_disk();
     return true;
   }
@@ -178,8 +181,6 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
                     .guest_busy_ns = replica_.clocks.guest_busy.count(),
                     .release_wait_ns = comparator_.release_wait().count(),
                     .stale_bytes = replica_.environment.stale_image_bytes(),
-                    .restoration_needed = replica_.session->restoration_needed(),
-                    .awaited_restoration = replica_.session->awaited_restoration(),
                     .reaches_clients = replica_.health.gateway_probe.answers(),
                     .asks_for_switchover = replica_.switchover.asked(),
                     .ready_for_switchover = ready_for_switchover(),
@@ -324,16 +325,18 @@ void Backup::meet_cut(const Cut& cut) {
                                                     : Reason::kDeploy;
   if (reason == Reason::kPrimaryFaresNoWorse && holds_checkpoint(cut, !may_pass)) return;
   if (!is_same_release && !take_up_release(cut.release)) return;
-  keeps_drift_ = may_pass && replica_.environment.stale_image_bytes() > tuning::kMaxStaleBytes;
+  keeps_drift_ = may_pass && has_drifted();
   if (may_pass) return pass(cut);
   // The table that a joiner has been given may show what has never left.
   if (installer_.confirmed() == 0) replica_.outflow.gate().cover(cut.batch);
   releaser_.set_mode(cut.twin_rests != 0 ? Mode::kPeriodic : replica_.settings.mode);
   installer_.install(reason, [&] {
     releaser_.adopt_resets();
-    replica_.disk.describe(replica_.session->record(), cut, guest_);
+    replica_.disk.describe(term_, cut, guest_);
   });
   replica_.disk.on_given();
+  passed_.clear();
+  durability_.on_twin_has(cut.batch);
   send(Confirm{});
   start_from(cut.batch);
   for (const auto& [waited_ns, bytes] : std::exchange(early_input_, {})) {
@@ -356,12 +359,12 @@ bool Backup::undoes_drift(const Cut& cut) const {
   const bool wait_alike =
       cut.digests.waits != 0 && cut.digests.waits == replica_.environment.guest_digests().waits;
   return (cut.may_hang_unseen == 0 || wait_alike) && cut.is_in_doubt == 0 &&
-         (cut.is_out_of_step != 0 ||
-          replica_.environment.stale_image_bytes() > tuning::kMaxStaleBytes);
+         (cut.is_out_of_step != 0 || has_drifted());
 }
 
 void Backup::pass(const Cut& cut) {
-  replica_.disk.describe_aside(replica_.session->record(), cut, guest_, installer_.pass());
+  replica_.disk.describe_aside(term_, cut, guest_, installer_.pass());
+  passed_.push_back(cut.batch);
   guest_.resume();
   releaser_.pass_cut();
   go_on_comparing();
@@ -370,6 +373,8 @@ void Backup::pass(const Cut& cut) {
 void Backup::keep_aside() {
   replica_.disk.give_aside();
   installer_.keep_aside();
+  durability_.on_twin_has(passed_.front());
+  passed_.pop_front();
   send(Confirm{});
   // The primary takes that for the end of any need, but the twins may have differed since the cut.
   reported_.needs_checkpoint = 0;
@@ -397,7 +402,7 @@ void Backup::start_from(uint64_t batch) {
 
 void Backup::go_on_comparing() {
   // Together with what follows the cut, the rest would have to wait for the next checkpoint.
-  if (clearance_) release_output();
+  if (durability_.holds_output()) release_output();
   releaser_.compare_kept();
 }
 
@@ -418,15 +423,14 @@ void Backup::seal_log() {
 
 void Backup::keep_disk() {
   if (stance_ != Stance::kPromoted) seal_log();
-  if (!clearance_) return;
-  Saved saved = replica_.disk.saved();
-  saved.log_needs = input_log_.needs_checkpoint_of();
-  replica_.disk.set_awaited(clearance_->awaits_backups_disk != 0);
-  // The primary's log knows nothing of the gaps that comparing has made in this one.
-  const uint64_t by_checkpoint = clearance_->through(saved.position.batch);
-  const uint64_t by_log =
-      std::min(clearance_->with_backups_log, input_log_.synced_through(by_checkpoint));
-  replica_.outflow.gate().open_through(std::max(by_checkpoint, by_log));
+  if (!has_clearance_) return;  // after a switchover, the primary must be the first to speak
+  const Saved saved = durability_.follow(term_, enrolled());
+  // Only this replica knows how far both input logs have let output go beyond the commits.
+  store::Position cleared = durability_.cleared();
+  if (cleared.epoch == epoch_ && durability_.safe_through() <= replica_.disk.logged_batch())
+    cleared.batch = std::max(cleared.batch, durability_.safe_through());
+  replica_.seats.note_cleared(cleared);
+  replica_.outflow.gate().open_through(durability_.safe_through());
   if (std::exchange(reported_saved_, saved) != saved) send(saved);
 }
 

@@ -4,10 +4,9 @@
 #pragma once
 
 #include "protocol/datapath/installer.h"
-#include "protocol/datapath/join_watch.h"
 #include "protocol/datapath/releaser.h"
 #include "protocol/datapath/replay_log.h"
-#include "protocol/durable/input_log.h"
+#include "protocol/durable/durability.h"
 #include "protocol/flow/copier_watch.h"
 #include "protocol/flow/input_codec.h"
 #include "protocol/roles/role.h"
@@ -35,7 +34,6 @@ class Backup : public Role, private lockstep::Outlet {
   void on_guest_answer(wire::FileAnswer answer) override { send(answer); }
   bool accepts_feed() const override;
   void on_feed_up() override;
-  void on_link_up() override { replica_.summoner.summon(); }
   void on_link_down(const std::string& reason) override;
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
@@ -68,6 +66,10 @@ class Backup : public Role, private lockstep::Outlet {
   bool holds_checkpoint(const Cut& cut, bool overwrites);
   bool may_keep_aside(const Cut& cut) const;
   bool undoes_drift(const Cut& cut) const;
+  // In times its bound.
+  bool has_drifted(uint64_t times = 1) const {
+    return replica_.environment.stale_image_bytes() > (times * heartbeat_.most_drift_mib << 20);
+  }
   void pass(const Cut& cut);
   void keep_aside();
   void start_from(uint64_t batch);
@@ -112,11 +114,9 @@ class Backup : public Role, private lockstep::Outlet {
   void take_lease(const Heartbeat& heartbeat);
   void keep_session();
   void step_aside(const std::string& why);
-  bool gives_up_on_winner();
   bool enrolled() const { return replica_.session->record().backup == replica_.self; }
   Duration patience_left() const;  // with the primary's silence
   bool primary_is_overdue() const;
-  bool bears_slow_guest() const;
   std::optional<std::string> doubt() const;
   bool is_in_step() const override { return enrolled() && agreeing() && !doubt(); }
   bool defers_to_primary();
@@ -144,12 +144,15 @@ class Backup : public Role, private lockstep::Outlet {
 
   Guest& guest_;
   const uint64_t epoch_;
+  const store::Term term_;
   const Member primary_;
 
   lockstep::Comparator& comparator_;
   InputDecoder input_decoder_;
   Installer installer_;
   InputLog input_log_{replica_.environment, replica_.disk, replica_.settings.logs_input};
+  Durability durability_{replica_.environment, replica_.settings, replica_.clocks, replica_.disk,
+                         input_log_};
   Releaser releaser_{comparator_, replica_.recent_resets, replica_.clocks, replica_.settings.mode,
                      input_log_.is_on() ? &input_log_ : nullptr};
   // What follows the cut that will wake the guest, with how long it had waited. The guest must not
@@ -170,9 +173,7 @@ class Backup : public Role, private lockstep::Outlet {
   Time detour_ended_at_ = Time::min();
   Time asked_at_ = Time::min();
   CopierWatch copier_;
-  JoinWatch join_watch_{replica_.environment, replica_.clocks};
 
-  Time primary_was_healthy_at_ = Time::min();  // by the awake clock
   Time heard_at_;
   Time bears_silence_until_ =
       heard_at_ + replica_.settings.joiner_timeout();  // both by the awake clock
@@ -193,7 +194,8 @@ class Backup : public Role, private lockstep::Outlet {
   std::optional<Record> exchange_asked_of_;  // what a switchover's swap expects
   Stance stance_ = Stance::kAgreeing;
 
-  std::optional<Clearance> clearance_;
+  std::deque<uint64_t> passed_;  // the batches of the cuts whose checkpoints are yet to come
+  bool has_clearance_ = false;
   std::optional<Saved> reported_saved_;
 
   wire::Consumed consumed_;  // the guest's latest

@@ -6,12 +6,9 @@
 
 namespace abreast::replica {
 
-// So that it knows at any moment of a switchover that the arbiter is answering, and as a joiner
-// hears at once of a standby's claim.
+// So that it knows at any moment of a switchover that the arbiter is answering.
 constexpr Duration kUrgentTouchEvery = 10ms;
 constexpr Duration kDeferFor = 500ms;
-constexpr Duration kSlowGuestIsBorneFor = 700ms;
-static_assert(kSlowGuestIsBorneFor < kDefaultGuestTimeout + tuning::kTakeoverComesWithin);
 // The primary's call to the arbiter may have hung just before that came back, for 300 ms.
 constexpr Duration kDeferAfterOutageFor = 400ms;
 // CrashSuspects, which the end of another of the link's connections may have overtaken.
@@ -21,16 +18,18 @@ constexpr Duration kQuietBeforeLeaving = 100ms;
 constexpr Duration kSpareIsWarmAgainWithin = 20s;
 
 void Backup::keep_authority() {
-  if (installer_.confirmed() > 0) replica_.kept_guest.reset();
+  if (installer_.confirmed() > 0) {
+    replica_.kept_guest.reset();
+    if (replica_.session->record().epoch == epoch_) replica_.session->note_installed();
+  }
   keep_session();
   if (unlike_twin_ && successor() == RoleName::kSpare) {
     replica_.environment.fail(
         fmt::format("This machine cannot be the twin of {}: {}.", primary_.name, *unlike_twin_));
   }
   if (successor()) return;
-  const bool is_urgent =
-      switchover_is_wanted() || replica_.summoner.is_urgent(replica_.session->record());
-  replica_.session->advance(is_urgent ? kUrgentTouchEvery : replica_.settings.touch_interval);
+  replica_.session->advance(switchover_is_wanted() ? kUrgentTouchEvery
+                                                   : replica_.settings.touch_interval);
   if (replica_.session->swapping() && !paused()) promote_table();
 }
 
@@ -72,21 +71,10 @@ bool Backup::primary_is_overdue() const {
          (bears_silence_until_ - heard_at_) / tuning::kOverdueAtOneIn;
 }
 
-// A takeover would leave one copy, and end the feed that is to prevent that. No time goes on
-// pairing then, so the primary's guest gets some of it, to recover.
-bool Backup::bears_slow_guest() const {
-  return (heartbeat_.health == Health::kGuestStuck || heartbeat_.health == Health::kGuestSlow) &&
-         replica_.settings.guest_timeout >= kDefaultGuestTimeout && !replica_.has_warm_spare &&
-         replica_.environment.fed_spare() == Warmth::kWarming &&
-         replica_.clocks.awake + replica_.settings.guest_timeout <
-             primary_was_healthy_at_ + kSlowGuestIsBorneFor;
-}
-
 std::optional<std::string> Backup::doubt() const {
   if (link_lost_) return link_lost_;
   if (patience_left() <= Duration{}) return "the primary was silent";
-  if (heartbeat_.health != Health::kHealthy && !bears_slow_guest())
-    return replica::describe(heartbeat_.health);
+  if (heartbeat_.health != Health::kHealthy) return replica::describe(heartbeat_.health);
   return replica_.answer_guard.verdict();
 }
 
@@ -101,7 +89,6 @@ void Backup::keep_session() {
   if (record.epoch != epoch_ || record.primary != primary_ || (record.backup && !enrolled())) {
     return step_aside(fmt::format("Dropped from the pair: {}.", record.reason));
   }
-  if (gives_up_on_winner()) return;
 
   std::optional<std::string> why = doubt();
   if (why && session.is_cut_off(replica_.settings.touch_interval))
@@ -113,8 +100,8 @@ void Backup::keep_session() {
     withdraw();
     return exchange_places();
   }
-  // The primary's last act may have been to change the list of disks, which voided that swap.
-  if (!why && exchange_asked_of_ && exchange_asked_of_->disks_changed < record.disks_changed)
+  // The primary's last act may have been to change the seats, which voided that swap.
+  if (!why && exchange_asked_of_ && exchange_asked_of_->revision < record.revision)
     return exchange_places();
   if (!why && agreeing()) {
     replica_.health.triage.never_mind();
@@ -135,7 +122,7 @@ void Backup::keep_session() {
   if (heartbeat_.enrolled != 0 && !enrolled()) return;
   std::string reason = why.value_or("the backup had stopped agreeing");
   if (!enrolled()) {
-    replica_.note_failed_join(epoch_);
+    replica_.join_failed_at = replica_.clocks.now;
     return step_aside(fmt::format("Could not join: {}.", reason));
   }
   if (agreeing() && defers_to_primary()) return;
@@ -144,13 +131,7 @@ void Backup::keep_session() {
   exchange_asked_of_.reset();
   // The spare may have become warm since the last heartbeat.
   if (replica_.environment.fed_spare() == Warmth::kWarm) replica_.count_on_spare();
-  const bool primary_is_sick =
-      heartbeat_.health != Health::kHealthy || replica_.answer_guard.verdict();
-  const Duration waited = replica_.clocks.awake - heard_at_ +
-                          (primary_is_sick ? tuning::kSicknessShowsAfter : Duration{});
-  // One that is left out on trial counts as sick too, or it would take the service back from a
-  // pair that is only slow to form. It still gets its turn if the spare can't reach this machine.
-  replica_.swap_partner_out(replica_.eviction(reason, waited, primary_is_sick));
+  session.swap(replica_.eviction(reason));
 }
 
 void Backup::exchange_places() {
@@ -164,8 +145,7 @@ void Backup::exchange_places() {
 void Backup::step_aside(const std::string& why) {
   const Record& record = replica_.session->record();
   const bool makes_way = guest_was_stopped_ && heartbeat_.enrolled == 0 &&
-                         switched_over_at_ == Time::min() &&
-                         record.disk_of(replica_.settings.name) != nullptr;
+                         switched_over_at_ == Time::min() && replica_.settings.stores;
   if (!record.stands_by(replica_.self) || unlike_twin_ || makes_way) {
     replica_.guest_has_never_run = installer_.confirmed() == 0 && !guest_was_stopped_;
     return become(RoleName::kSpare, why);
@@ -174,28 +154,6 @@ void Backup::step_aside(const std::string& why) {
   if (installer_.installing()) return;
   replay_heard_input();
   become(RoleName::kStandby, why);
-}
-
-// For a spare that joins a primary which has a standby. True if there is no more to do this round.
-// Once it has confirmed, an enrolment may be on its way that will overtake the standby. So it keeps
-// its state until the window has ended, or the record has changed.
-bool Backup::gives_up_on_winner() {
-  const Record& record = replica_.session->record();
-  if (!record.standby || record.stands_by(replica_.self)) return false;
-  Summoner& summoner = replica_.summoner;
-  const bool has_failed = doubt().has_value();
-  join_watch_.update(installer_.confirmed() == 0 ? heartbeat_.join_still_ms * 1ms : 0ms);
-  const bool summons =
-      summoner.advance(record, /*has_welcomed=*/!has_failed, join_watch_.still_for());
-  // A primary that is still heard, and has a confirmation, lacks only one swap.
-  if (summons && (has_failed || installer_.confirmed() == 0) && !installer_.installing()) {
-    withdraw();
-    on_link_down("its turn was over");
-    summoner.dial(record);
-  }
-  // A new spare first starts a guest, which the summons must not wait for.
-  if (installer_.confirmed() == 0) return summoner.awaits_claim();
-  return doubt() && summoner.is_urgent(record);
 }
 
 void Backup::withdraw() {
@@ -319,8 +277,7 @@ bool Backup::ready_for_switchover() const {
              answered_at + std::max(replica_.settings.peer_timeout, replica_.session->round_trip());
 }
 
-// A switchover has ended the spare's feed. Clients would wait for all that has changed since.
-// But it must leave while a spare that has no new feed still counts, or the primary would go alone.
+// A switchover has ended the spare's feed. The pair would be unprotected while it caught up.
 bool Backup::stays_for_spare() const {
   const Warmth spare = replica_.environment.fed_spare();
   const Duration most =

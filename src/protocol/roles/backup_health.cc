@@ -7,7 +7,6 @@
 namespace abreast::replica {
 
 void Backup::hear_primarys_health(const Heartbeat& heartbeat, Duration deaf_for) {
-  if (heartbeat.health == Health::kHealthy) primary_was_healthy_at_ = replica_.clocks.awake;
   replica_.health.gateway_probe.follow(heartbeat.gateway);
   replica_.health.triage.on_partner(heartbeat.vitals, deaf_for);
   replica_.health.echo_probe.on_news(heartbeat.echo, false);
@@ -101,11 +100,8 @@ Obstacle Backup::own_obstacle() const {
   }
   if (replica_.health.triage.is_lossy()) return Obstacle::kBackupLossy;
   if (replica_.answer_guard.twin_is_unfit(consumed_)) return Obstacle::kBackupFailsServer;
-  if (keeps_drift_ &&
-      replica_.environment.stale_image_bytes() > tuning::kStaleBytesThatStallTakeover)
-    return Obstacle::kTwinHasDrifted;
-  if (replica_.session->is_unreliable(replica_.settings.touch_interval) ||
-      replica_.canvass.may_have_missed_restart())
+  if (keeps_drift_ && has_drifted(tuning::kDriftStallsTakeoverAt)) return Obstacle::kTwinHasDrifted;
+  if (replica_.session->is_unreliable(replica_.settings.touch_interval))
     return Obstacle::kBackupWithoutArbiter;
   return Obstacle::kNone;
 }
@@ -121,6 +117,9 @@ void Backup::describe(Status& status) const {
   status.role = enrolled() ? "backup" : "joining";
   status.is_protected = is_in_step();
   status.spare = replica_.environment.fed_spare();
+  const DiskHealth primarys = durability_.clearance().primarys_disk;
+  if (status.record && (primarys == DiskHealth::kSlow || primarys == DiskHealth::kFailing))
+    std::erase(status.storage.disks_that_count, status.record->primary.name);
   if (why) status.note = fmt::format("Waiting for the arbiter, because {}.", *why);
 }
 

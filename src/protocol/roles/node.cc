@@ -5,6 +5,7 @@
 #include "base/process_end.h"
 #include "protocol/link/own_versions.h"
 #include "protocol/roles/backup.h"
+#include "protocol/roles/keeper.h"
 #include "protocol/roles/primary.h"
 #include "protocol/roles/spare.h"
 #include "protocol/roles/standby.h"
@@ -15,14 +16,13 @@ namespace abreast::replica {
 constexpr int kHeartbeatsInLongestStep = 2;
 constexpr Duration kSwitchoverBeginsWithin = 2s;
 constexpr const char* kWaitingToLeave =
-    "Asked to stop, but the service can't do without this replica yet: it will end once another "
-    "serves alone. SIGKILL ends it at once, with whatever state only it has.";
-
-static bool is_lone_primarys_announcement(const wire::Arp& arp, const Settings& settings) {
-  return !arp.is_reply && arp.sender == settings.service_address && arp.target == arp.sender &&
-         arp.target_mac != wire::kBroadcastMac && arp.sender_mac != settings.mac &&
-         arp.sender_mac != settings.shared_mac;
-}
+    "Asked to stop, but the service can't do without this machine yet: it will end once two others "
+    "have the state. SIGKILL ends it at once, with whatever state only it has.";
+constexpr const char* kTwoSeatsAreDown =
+    "No answer can leave, since no second seat could hold it. Start either of the other machines, "
+    "or give its disk room. `abreast serve-alone` answers without them, and this machine's loss "
+    "would "
+    "then lose those answers.";
 
 // A backup may not know yet that its disk counts. If it doesn't, the primary decides.
 static bool may_go_back_to_disks(const Replica& replica) {
@@ -40,20 +40,70 @@ static bool is_primary_with_backup(const Replica& replica) {
 Node::Node(Environment& environment, Settings settings, Time now)
     : replica_(environment, std::move(settings)) {
   replica_.clocks = {now, now};
-  role_ = std::make_unique<Spare>(replica_);
+  if (replica_.settings.runs_guest) {
+    role_ = std::make_unique<Spare>(replica_);
+  } else {
+    role_ = std::make_unique<Keeper>(replica_);
+  }
 }
 
 void Node::set_time(Time now, Duration worked) {
   const Duration late = now - std::clamp(due_, std::min(replica_.clocks.now, now), now);
-  replica_.clocks.advance_to(now, replica_.settings.heartbeat * kHeartbeatsInLongestStep,
+  // A keeper or a spare chooses to sleep for longer, and has not stood still meanwhile.
+  const Duration heartbeat = replica_.settings.heartbeat;
+  const Duration slept = std::min(now - late - replica_.clocks.now, kWordEvery);
+  replica_.clocks.advance_to(now,
+                             std::max(heartbeat * kHeartbeatsInLongestStep,
+                                      replica_.session ? Duration{} : slept + heartbeat),
                              guest_is_busy());
   replica_.health.on_round(late, worked, guest_is_busy(),
                            replica_.session && replica_.session->record().backup);
 }
 
 Time Node::advance() {
-  due_ = advance_role();
-  return due_;
+  keep_seat();
+  due_ = replica_.settings.runs_guest ? advance_role() : role_->advance();
+  // The role has made a claim, or changed the record.
+  if (replica_.seats.has_news()) due_ = replica_.clocks.now;
+  return due_ = std::min(due_, replica_.seats.next_word());
+}
+
+// Without storage a guest that has gone back may still be the best that an operator can revive.
+void Node::keep_seat() {
+  Seats& seats = replica_.seats;
+  if (!seats.is_due()) return;
+  std::optional<ArbiterSession>& session = replica_.session;
+  if (seats.take_gone_back() && session) session->note_gone_back();
+  seats.advance(standing());
+  if (!session) return;
+  session->follow_seats();
+  note_history();
+  const bool is_replica = session->is_replica();
+  if ((session->is_stale() && is_replica) || (session->has_gone_back() && !session->is_reviving() &&
+                                              (replica_.settings.stores || !is_replica))) {
+    role_->end_as_stale();
+    change_role();
+  }
+}
+
+Standing Node::standing() const {
+  Standing standing{.is_leaving = replica_.leaving};
+  const std::optional<ArbiterSession>& session = replica_.session;
+  standing.has_state = session && session->record().epoch > 0;
+  if (session && !session->rival() && !session->has_gone_back()) {
+    const Record& record = session->record();
+    standing.place = record.primary == replica_.self  ? Place::kPrimary
+                     : record.backup == replica_.self ? Place::kBackup
+                     : follows_                       ? Place::kJoiner
+                                                      : Place::kStandby;
+    standing.log = replica_.disk.saved().position;
+    standing.log.batch = std::max(standing.log.batch, replica_.disk.logged_batch());
+    const bool releases_only_commits =
+        standing.place == Place::kPrimary && !record.backup && replica_.seats.needs_second();
+    if (!releases_only_commits && !session->is_stale()) standing.guest = session->state();
+  }
+  role_->stand(standing);
+  return standing;
 }
 
 Time Node::advance_role() {
@@ -62,24 +112,10 @@ Time Node::advance_role() {
   uint64_t segments = replica_.comparator ? replica_.comparator->new_segments() : 0;
   if (auto pace = replica_.pacer.frames_per_second(replica_.clocks.now, segments))
     replica_.environment.pace_frames(*pace);
-  const bool is_pairing = record() != nullptr && record()->standby && replica_.has_warm_spare;
-  replica_.environment.expect_warm_joiner(is_pairing ||
-                                          replica_.clocks.now < replica_.other_spare_fed_at +
+  replica_.environment.expect_warm_joiner(replica_.clocks.now < replica_.other_spare_fed_at +
                                                                     tuning::kWarmJoinerComesWithin);
-  replica_.canvass.note_spare(replica_.has_warm_spare);
-  replica_.canvass.advance();
-  if (replica_.canvass.notice_is_due()) replica_.canvass.post_notice(testify());
-  if (!replica_.join_epoch) replica_.canvass.introduce(replica_.self);
-  replica_.disk.set_unwitnessed(replica_.session &&
-                                replica_.session->is_cut_off(replica_.settings.touch_interval));
   replica_.disk.advance();
   replica_.crash_trial.on_saved(replica_.disk.saved().position.batch);
-  if (replica_.session) replica_.session->note_saved(replica_.disk.saved().position);
-  if (replica_.session) replica_.session->note_logged(replica_.disk.logged_batch());
-  if (replica_.canvass.disk_has_taken_over()) {
-    role_->yield_to_disk();
-    change_role();
-  }
   Time next = role_->advance();
   if (!replica_.input_queue.empty() && role_->wants_packets()) next = replica_.clocks.now;
   if (!role_->successor()) {
@@ -98,6 +134,7 @@ void Node::change_role() {
       before_join_,
       *successor == RoleName::kBackup && role_->may_resume() ? std::move(role_) : nullptr);
   role_.reset();
+  follows_ = *successor == RoleName::kBackup;
   replica_.input_queue.part_at(replica_.clocks.now);
   replica_.outflow.gate() = {};
   replica_.routing = replica_.settings;
@@ -129,16 +166,15 @@ void Node::change_role() {
 
 void Node::note_history() {
   if (!replica_.session) return;
-  replica_.canvass.meet(replica_.session->record());
   note_record(replica_.history, replica_.session->record(), unix_ms(replica_.environment));
 }
 
 // Unlike settings come last, since they alone would let a takeover or a switchover work.
 Obstacle Node::obstacle() const {
   const Obstacle found = role_->obstacle();
-  const bool are_unlike =
-      found == Obstacle::kNone && replica_.has_unlike_partner && role_->is_in_step();
-  return are_unlike ? Obstacle::kUnlikeSettings : found;
+  if (found != Obstacle::kNone || !role_->is_in_step()) return found;
+  if (!replica_.seats.is_complete()) return Obstacle::kSeatAway;
+  return replica_.has_unlike_partner ? Obstacle::kUnlikeSettings : found;
 }
 
 std::string Node::note_on(Obstacle obstacle) const {
@@ -198,7 +234,7 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
   const bool is_allowed =
       now.obstacle == Obstacle::kBackupOnTrial ||
       now.obstacle == Obstacle::kPrimaryWithoutArbiter || now.obstacle == Obstacle::kDiskStruck ||
-      now.obstacle == Obstacle::kReplicaWithoutStorage ||
+      now.obstacle == Obstacle::kReplicaWithoutStorage || now.obstacle == Obstacle::kSeatAway ||
       now.obstacle == Obstacle::kUnlikeSettings || now.obstacle == Obstacle::kCertificateExpired;
   if (is_allowed && replica_.has_unlike_partner && !confirmed)
     return note_on(Obstacle::kUnlikeSettings);
@@ -215,10 +251,9 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
 bool Node::is_dispensable() const {
   const std::optional<ArbiterSession>& session = replica_.session;
   if (role_->may_end()) return true;
-  if (!session || session->trust() != ArbiterSession::Trust::kForeign) return false;
   // A later record that the arbiter lacks may have outlived its state, and then this is the last.
-  const std::optional<Record> found = session->found();
-  return session->is_superseded() && found && found->is_later_than(session->record());
+  const std::optional<Record> found = session && session->rival() ? session->found() : std::nullopt;
+  return found && found->is_later_than(session->record());
 }
 
 void Node::leave() {
@@ -227,12 +262,12 @@ void Node::leave() {
   replica_.environment.log(at_once ? "Asked to stop." : kWaitingToLeave);
 }
 
-// Only a replica whose disk counts gives up its guest, since that has all that has been released.
+// Only where the disks have all that has been released.
 void Node::on_restart_order(const std::optional<RestartOrder>& order) {
   replica_.restart_order = order;
   if (!order || !replica_.session || role_->successor()) return;
   const Record& record = replica_.session->record();
-  if (!order->applies_to(record) || record.disk_of(replica_.settings.name) == nullptr) return;
+  if (!order->applies_to(record) || record.disks.empty() || !replica_.settings.stores) return;
   role_->end_for_restart();
   change_role();
 }
@@ -243,8 +278,6 @@ void Node::on_frame(Bytes bytes, bool checksum_trusted, Duration waited) {
   if (is_shared) replica_.health.shared_mac.on_frame();
   if (frame && frame->type == wire::kEtherTypeArp) {
     if (auto arp = wire::parse_arp(frame->payload)) {
-      if (is_lone_primarys_announcement(*arp, replica_.settings))
-        replica_.canvass.note_announcement(replica_.clocks.now - waited);
       replica_.health.on_arp(*arp, is_shared, replica_.egress.holds_address(), waited);
       return replica_.egress.on_arp(*arp);
     }
@@ -345,7 +378,9 @@ void Node::on_message(Bytes bytes) {
     return;
   }
   if (message && std::holds_alternative<Knock>(message->body)) return;
-  if (message) note_partner(*message);
+  if (const auto* welcome = message ? std::get_if<Welcome>(&message->body) : nullptr;
+      welcome != nullptr && replica_.seats.is_fenced(welcome->record))
+    return role_->on_link_down("its epoch is over");
   if (!message || !role_->on_message(*message)) {
     std::optional<std::string> mismatch = version_mismatch(bytes);
     // Only a replica without state may give up: any other is better off just dropping the link.
@@ -353,22 +388,14 @@ void Node::on_message(Bytes bytes) {
       return replica_.environment.fail(
           fmt::format("This machine cannot join the primary: {}.", *mismatch));
     }
-    const bool is_summons = message && std::holds_alternative<Summons>(message->body);
-    role_->on_link_down(mismatch.value_or(is_summons ? "it had yet to hear of the takeover"
-                                                     : "it sent a message that made no sense"));
+    role_->on_link_down(mismatch.value_or("it sent a message that made no sense"));
   }
   change_role();
 }
 
 void Node::on_image(ImageEvent event, uint64_t checkpoint) { role_->on_image(event, checkpoint); }
 
-// The partner may still be writing to the old one. A restoration needs both to see the same.
-void Node::on_arbiter_replaced() {
-  if (replica_.session && replica_.session->partner()) replica_.session->give_up_on_record();
-}
-
 void Node::on_arbiter_reply(const ArbiterReply& reply) {
-  if (replica_.canvass.on_reply(reply)) return;
   arbiter_trouble_.on_reply(replica_.environment, reply, replica_.clocks.now);
   role_->on_arbiter_reply(reply);
   note_history();
@@ -376,26 +403,22 @@ void Node::on_arbiter_reply(const ArbiterReply& reply) {
 }
 
 Testimony Node::testify() const {
+  const Seats& seats = replica_.seats;
   Testimony own{.witness = replica_.self,
                 .service_address = replica_.settings.service_address.value,
-                .acquaintances = replica_.canvass.acquaintances(),
+                .floor = seats.own_word().stock.floor,
+                .last_commit = seats.own_word().stock.last_commit(),
                 .versions = own_versions()};
+  for (const auto& [address, each] : seats.acquaintances().all())
+    own.acquaintances.push_back(address);
   if (!replica_.session || !replica_.session->record().names(replica_.self)) {
-    own.latest_seen = replica_.canvass.latest_seen();
-    own.is_undecided = replica_.settings.stores;  // only a spare looks at its disk
+    own.latest_seen = seats.record();
     role_->testify(own);
-    return own;
-  }
-  // As a spare would, since no disk is loaded while a replica of the record lives.
-  if (replica_.canvass.yields_to_disk()) {
-    own.latest_seen = replica_.session->record();
-    if (own.latest_seen->disk_of(replica_.settings.name) != nullptr)
-      own.stored = replica_.session->saved();
     return own;
   }
   own.record = replica_.session->record();
   own.versions = own_versions(replica_.environment.guest_fingerprint().interface_used);
-  own.serves = replica_.egress.may_release();
+  own.serves = replica_.egress.has_lease();
   role_->testify(own);
   const Status now = status();
   own.is_protected = now.is_protected;
@@ -403,57 +426,52 @@ Testimony Node::testify() const {
   own.restarted_in = epoch_of_restart(replica_.history, own.record->reason == kRestartedReason
                                                             ? replica_.disk.saved().position.epoch
                                                             : UINT64_MAX);
-  own.has_lost_record = replica_.session->trust() != ArbiterSession::Trust::kSound;
-  own.awaited_restoration = replica_.session->restoration_to_testify();
   return own;
 }
 
-void Node::on_testimony(uint64_t id, const std::optional<std::string>& text) {
+void Node::on_testimony(uint64_t /*id*/, const std::optional<std::string>& text) {
   const std::optional<Testimony> testimony = text ? decode_testimony(*text) : std::nullopt;
-  replica_.canvass.on_testimony(id, testimony);
-  if (!testimony) return;
-  // A standby that lives is the next spare.
-  if (replica_.summoner.on_testimony(id, *testimony) && testimony->witness != replica_.self)
-    replica_.count_on_spare();
-  role_->on_testimony(*testimony);
-}
-
-// Whatever its role makes of the message, which may have stopped listening.
-void Node::note_partner(const Message& message) {
-  if (!replica_.session || message.epoch != replica_.session->record().epoch) return;
-  if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
-    replica_.session->on_primary_heard(heartbeat->restoration_to_await);
-    // By this machine's own clock, since the message may have waited through a pause.
-    replica_.canvass.note_partners_word(Time(Duration(heartbeat->ack_sent_ns)));
-  } else if (const auto* ack = std::get_if<HeartbeatAck>(&message.body)) {
-    if (replica_.session->record().standby) return;  // a joiner can't speak for that
-    replica_.session->on_backup_heard(ack->awaited_restoration);
-    replica_.canvass.note_partners_word(Time(Duration(ack->heartbeat_sent_ns)));
-  }
+  if (testimony) role_->on_testimony(*testimony);
 }
 
 Restoration Node::restore_record(bool confirmed) {
   std::optional<ArbiterSession>& session = replica_.session;
-  if (replica_.canvass.lacks_proof()) {
-    if (!confirmed) return Restoration::kNeedsConfirmation;
-    session->give_up_on_record();
-  }
-  if (!session || session->trust() == ArbiterSession::Trust::kSound) return Restoration::kNotNeeded;
-  // With a partner, an inquiry finds that out.
-  const bool was_overtaken = session->partner() == nullptr && replica_.canvass.another_has_served();
-  switch (was_overtaken ? ArbiterSession::Standing::kMayBeStale : session->inquire(confirmed)) {
-    case ArbiterSession::Standing::kLatest:
-      session->restore();
-      break;
-    case ArbiterSession::Standing::kAwaitsPartner:
-      return Restoration::kAwaitsPartner;
-    case ArbiterSession::Standing::kMayBeStale:
-      if (!confirmed) return Restoration::kNeedsConfirmation;
-      if (!role_->prepare_to_revive()) return Restoration::kNoState;
-      session->revive();
-      break;
-  }
+  if (!session || session->record().epoch == 0) return Restoration::kNotNeeded;
+  if (session->is_reviving()) return Restoration::kUnderWay;
+  const bool is_sound = session->trust() == ArbiterSession::Trust::kSound;
+  // An arbiter may show the very record of a replica that no second seat will ever back.
+  const bool lacks_second = replica_.seats.needs_second() && !replica_.seats.hears_second();
+  const bool is_stuck =
+      session->is_stale() || (lacks_second && (session->swapping() || !session->record().backup));
+  if (is_sound && !is_stuck) return Restoration::kNotNeeded;
+  if (!is_sound && session->overrule()) return Restoration::kUnderWay;
+  if (!confirmed) return Restoration::kNeedsConfirmation;
+  if (!role_->prepare_to_revive()) return Restoration::kNoState;
+  session->revive();
   return Restoration::kUnderWay;
+}
+
+bool Node::lacks_second_seat() const {
+  const std::optional<ArbiterSession>& session = replica_.session;
+  return session && session->is_replica() && session->record().epoch > 0 &&
+         replica_.seats.needs_second() && !role_->is_in_step() &&
+         std::ranges::none_of(replica_.seats.others(), [](const OtherSeat& seat) {
+           return seat.counts && seat.is_heard && seat.can_keep;
+         });
+}
+
+// A standby can't know what a silent keeper holds.
+std::optional<std::string> Node::serve_alone() {
+  std::optional<ArbiterSession>& session = replica_.session;
+  if (!session || !session->is_replica() || session->record().epoch == 0) {
+    return "Only the primary or the backup is sure to have all that clients were told. If neither "
+           "is left, see `abreast restore-record --revive`.";
+  }
+  if (!replica_.seats.needs_second()) return std::nullopt;
+  if (!lacks_second_seat()) return "A second seat is there, so no answer needs to leave alone.";
+  if (session->trust() == ArbiterSession::Trust::kForeign) return note_on_lost_record();
+  if (role_->prepare_to_revive()) session->serve_alone();
+  return std::nullopt;
 }
 
 Status Node::status() const {
@@ -466,8 +484,9 @@ Status Node::status() const {
   status.resets_sent = replica_.egress.resets_sent();
   if (replica_.session) status.record = replica_.session->record();
   if (replica_.session) status.arbiter_silent_for = replica_.session->silent_for();
-  role_->describe(status);
+  status.seats = replica_.seats.others();
   status.storage = replica_.disk.status(status.record);
+  role_->describe(status);
   status.obstacle = obstacle();
   if (status.obstacle != Obstacle::kNone) {
     status.is_protected = false;
@@ -483,8 +502,11 @@ Status Node::status() const {
         "Requests keep crashing the server, so their clients are reset, and then barred. If sound "
         "requests do that, its state is spoilt: `abreast restart` starts it anew on its files.";
   }
+  if (lacks_second_seat()) {
+    status.serving = false;
+    status.note = kTwoSeatsAreDown;
+  }
   if (replica_.leaving && !status.is_protected) status.note = kWaitingToLeave;
-  if (replica_.canvass.lacks_proof()) status.note = note_on_gap();
   if (replica_.session && replica_.session->trust() != ArbiterSession::Trust::kSound) {
     status.is_protected = false;
     status.record_lost = true;
@@ -494,21 +516,14 @@ Status Node::status() const {
   return status;
 }
 
-std::string Node::note_on_gap() const {
-  if (replica_.canvass.another_has_served()) {
-    return "This replica was out of touch, and another has announced the service's address since, "
-           "so its state may be stale. Bring back that replica, or see the runbook.";
-  }
-  return fmt::format(
-      "This replica was out of touch, and {} may have gone on without it, for all that the "
-      "members of etcd which answer can prove. Bring back that machine, and any member that is "
-      "silent. If that can't help, see the runbook.",
-      replica_.session->partner()->name);
-}
-
 std::string Node::note_on_lost_record() const {
   const ArbiterSession& session = *replica_.session;
-  if (session.is_superseded()) {
+  if (session.has_gone_back()) {
+    return "This machine has been put back to an earlier moment, so its replica stays silent. If "
+           "no "
+           "other has the state, `abreast restore-record --revive` serves this one's.";
+  }
+  if (session.rival()) {
     return fmt::format(
         "The service has gone on at {0}, from another state, so this replica stays silent and "
         "keeps its own. If {0} has lost its record, run `abreast restore-record` there. Once the "
@@ -519,8 +534,8 @@ std::string Node::note_on_lost_record() const {
     return "The arbiter's record can't follow from this replica's, so it stays silent and keeps "
            "its state. Another may be serving. See the runbook before `abreast restore-record`.";
   }
-  return "The arbiter no longer has this pair's record, so no failover is possible. Run `abreast "
-         "restore-record` on the primary, which refuses unless that has the latest state.";
+  return "The arbiter no longer has this pair's record. It is put back as soon as a second seat is "
+         "heard. If none is left, `abreast restore-record --revive` serves this replica's state.";
 }
 
 }  // namespace abreast::replica

@@ -15,7 +15,7 @@ namespace abreast::replica {
 
 class Node {
  public:
-  // Starts as a spare. `environment` must outlive it.
+  // Starts as a spare, or as a keeper. `environment` must outlive it.
   Node(Environment& environment, Settings settings, Time now);
 
   // The driver has `worked` for that much of the time since the last call. It need say so only of
@@ -61,18 +61,11 @@ class Node {
   void on_image(ImageEvent event, uint64_t checkpoint);
 
   // See SeatPort. It names its sender, and may be anything.
-  void on_seat_message(Bytes /*message*/) {}
+  void on_seat_message(Bytes message) { replica_.seats.on_message(message); }
 
-  // The replies from now on are another arbiter's, such as a copy of the one before.
-  void on_arbiter_replaced();
   void on_arbiter_reply(const ArbiterReply& reply);
   // For any machine that asks, and what one that was asked has said, if anything.
   std::string testimony() const { return encode_testimony(testify()); }
-  // Gives that to a machine which has asked over the link.
-  std::string on_question() {
-    replica_.asked_at = replica_.clocks.now;
-    return testimony();
-  }
   void on_testimony(uint64_t id, const std::optional<std::string>& text);
 
   // From now on a spare dials no primary but this epoch's. A fleet shares out its places so.
@@ -87,9 +80,12 @@ class Node {
     replica_.only_keeps_copy = true;
   }
 
-  // An operator wants the record put back into an arbiter that has lost it. Ask until it is done.
+  // An operator wants the record written over the arbiter's. Ask until it is done.
   // A state that is not provably the latest is revived if `confirmed`: see wire::Batch::kRevived.
   Restoration restore_record(bool confirmed);
+  // An operator lets this replica answer with no second seat, until one is back. Says why not, if
+  // it can't or need not.
+  std::optional<std::string> serve_alone();
   // An operator wants a checkpoint. False unless this is a primary that has a peer to send it to.
   bool request_checkpoint(Overwrite overwrite = Overwrite::kAlways) {
     return role_->request_checkpoint(overwrite);
@@ -121,6 +117,7 @@ class Node {
 
   Status status() const;
   const std::string& arbiter_trouble() const { return arbiter_trouble_.sentence(); }  // or empty
+  const Seats& seats() const { return replica_.seats; }
   const History& history() const { return replica_.history; }
   const Miscompares& miscompares() const { return replica_.miscompares; }
 
@@ -129,11 +126,12 @@ class Node {
   void take_record(Bytes record);
   bool is_dispensable() const;
   Testimony testify() const;
-  std::string note_on_gap() const;
+  void keep_seat();
+  Standing standing() const;
+  bool lacks_second_seat() const;
   std::string note_on_lost_record() const;
   void change_role();
   void note_history();
-  void note_partner(const Message& message);
   Obstacle obstacle() const;
   std::string note_on(Obstacle obstacle) const;
   void log_obstacle();
@@ -142,6 +140,7 @@ class Node {
 
   Replica replica_;
   std::unique_ptr<Role> role_;
+  bool follows_ = false;               // that is a Backup
   std::unique_ptr<Role> before_join_;  // see Role::may_resume()
   const Terms terms_ = terms_of(replica_.settings);
   Time due_ = Time::max();  // the next round

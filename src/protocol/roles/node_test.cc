@@ -142,26 +142,17 @@ TEST_F(NodeTest, JoinerIsGivenUpOnlyOnceItsCopyStandsStill) {
   EXPECT_TRUE(pair.run_until_protected());
 }
 
-struct RatherAloneThanSlow : support::PairFixture {
-  RatherAloneThanSlow() : PairFixture({.alone_when_overloaded = true}) {}
-};
-
 // As when a large image has to be compared whole.
-TEST_F(RatherAloneThanSlow, PairThatCannotKeepABackupSaysWhyAndIsNotProtectedUntilOneLasts) {
+TEST_F(NodeTest, CaptureThatTakesLongCostsNoBackup) {
   const size_t captures = a().captures.size();
   b().image_held = true;
   send("?");
   ASSERT_TRUE(pair.run_until([&] { return a().captures.size() > captures; }));
   a().copy_held = true;
-  ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
-  EXPECT_EQ(pair.arbiter.record().reason, describe(Cause::kCapture));
-
+  EXPECT_FALSE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
   a().copy_held = b().image_held = false;
-  auto either_is_protected = [&] { return a().status().is_protected || b().status().is_protected; };
-  EXPECT_FALSE(pair.run_until(either_is_protected, 3500ms));
-  ASSERT_TRUE(pair.arbiter.record().backup);
-  EXPECT_TRUE(a().status().note.ends_with(pair.arbiter.record().reason + "."));
-  EXPECT_TRUE(pair.run_until(either_is_protected, 4s));
+  EXPECT_TRUE(pair.run_until_protected());
+  EXPECT_EQ(pair.arbiter.record().epoch, 1U);
 }
 
 TEST_F(NodeTest, JoinerWhoseFirstCutComesBeforeAnyHeartbeatDoesNotGiveUp) {
@@ -696,11 +687,11 @@ TEST_F(NodeTest, BackupThatIsUnfitKeepsItsStateUntilTheRecordHasChanged) {
   EXPECT_EQ(ask("x"), "x");
 }
 
-TEST_F(NodeTest, LoneReplicaThatLosesItsGuestStopsAndDoesNotStartEmpty) {
+TEST_F(NodeTest, LoneReplicaThatLosesItsGuestDoesNotStartEmpty) {
   pair.kill('B');
   pair.run(300ms);
   a().node().on_guest_lost("exited");
-  EXPECT_TRUE(a().failure);
+  EXPECT_FALSE(serves_within('A', 2s));
   pair.restart('A');
   pair.restart('B');
   EXPECT_FALSE(serves_within('A', 2s) || serves_within('B', 2s));
@@ -716,66 +707,12 @@ TEST_F(NodeTest, HealthyPairNeedsNoArbiterButALoneReplicaDoes) {
   EXPECT_TRUE(receives_within("Ax", 100ms));
 }
 
-TEST_F(NodeTest, HealthyPairRepairsARolledBackArbiter) {
-  support::ScriptedArbiter earlier = pair.arbiter;
-  pair.run(2s);
-  pair.arbiter = earlier;
-  pair.run(1s);
-  EXPECT_EQ(pair.arbiter.record().restoration, 1U);
-  pair.kill('A');
-  EXPECT_TRUE(serves_within('B', 200ms));
-}
-
-TEST_F(NodeTest, WipedArbiterWaitsForAnOperator) {
-  pair.arbiter = {};
-  pair.run(1s);
-  EXPECT_FALSE(a().status().is_protected);
-  EXPECT_EQ(ask("x"), "x");
-  EXPECT_EQ(a().node().restore_record(false), Restoration::kUnderWay);
-  EXPECT_TRUE(pair.run_until_protected());
-}
-
-// Asks for a second, or until there is an answer.
 Restoration restore(support::ScriptedPair& pair, char name, bool confirmed) {
-  auto answer = Restoration::kAwaitsPartner;
-  pair.run_until(
-      [&] {
-        answer = pair.machine(name).node().restore_record(confirmed);
-        return answer != Restoration::kAwaitsPartner;
-      },
-      1s);
-  return answer;
-}
-
-TEST_F(NodeTest, PrimaryWhoseBackupKnewOfTheWipeIsTheLatest) {
-  b().arbiter_cut = true;
-  pair.arbiter = {};
-  pair.run(1s);
-  EXPECT_EQ(restore(pair, 'B', true), Restoration::kAwaitsPartner);
-  pair.kill('B');
-  pair.run(10s);
-  EXPECT_EQ(restore(pair, 'A', true), Restoration::kUnderWay);
-  ASSERT_TRUE(serves_within('A', 1s));
-  EXPECT_EQ(ask("?"), "A");
-}
-
-TEST_F(NodeTest, BackupMayHaveMissedARestorationAndAnotherWipe) {
-  pair.arbiter = {};
-  pair.run(1s);
-  b().frozen = true;
-  restore(pair, 'A', false);
-  pair.run(5s);
-  ASSERT_EQ(ask("?"), "A");
-  pair.kill('A');
-  pair.arbiter = {};
-  b().control_held = true;
-  b().frozen = false;
-  pair.run(1s);
-  EXPECT_EQ(restore(pair, 'B', false), Restoration::kNeedsConfirmation);
+  return pair.machine(name).node().restore_record(confirmed);
 }
 
 TEST_F(NodeTest, ReplacedPrimaryIsRevivedOnlyIfConfirmedAndReleasesNothingThatItHeld) {
-  a().control_held = a().stream_held = a().arbiter_cut = true;
+  a().control_held = a().stream_held = a().arbiter_cut = a().keeper_cut = true;
   send("?");
   ASSERT_TRUE(receives_within("B", 1s));
   pair.kill('B');
@@ -786,6 +723,8 @@ TEST_F(NodeTest, ReplacedPrimaryIsRevivedOnlyIfConfirmedAndReleasesNothingThatIt
   EXPECT_FALSE(serves_within('A', 1s));
   size_t frames_before = a().frames_out.size();
   EXPECT_EQ(restore(pair, 'A', true), Restoration::kUnderWay);
+  pair.run(100ms);
+  a().keeper_cut = false;
   ASSERT_TRUE(serves_within('A', 1s));
   pair.run(100ms);
   EXPECT_EQ(resets_from(a()), 1U);
@@ -796,7 +735,8 @@ TEST_F(NodeTest, ReplacedPrimaryIsRevivedOnlyIfConfirmedAndReleasesNothingThatIt
 }
 
 TEST_F(NodeTest, PrimaryWhoseRevivalIsUnansweredDoesNotServeWithItsOldBackup) {
-  b().frozen = true;
+  b().frozen = a().keeper_cut = b().keeper_cut = true;
+  pair.run(1s);
   pair.arbiter = {};
   pair.run(1s);
   a().arbiter_cut = true;
@@ -804,9 +744,8 @@ TEST_F(NodeTest, PrimaryWhoseRevivalIsUnansweredDoesNotServeWithItsOldBackup) {
   b().frozen = false;
   EXPECT_FALSE(serves_within('A', 1s));
   a().arbiter_cut = false;
-  pair.run(2s);
-  ASSERT_EQ(restore(pair, 'A', true), Restoration::kUnderWay);
   EXPECT_TRUE(serves_within('A', 1s));
+  EXPECT_EQ(pair.arbiter.record().reason, kRevivedReason);
 }
 
 TEST_F(NodeTest, JoinerWithoutACheckpointIsNeverInTheRecord) {
@@ -893,6 +832,7 @@ Duration wait_to_join_after_power_cut(std::vector<Disk> disks) {
   EXPECT_TRUE(pair.run_until_protected());
   Record record = pair.arbiter.record();
   record.disks = std::move(disks);
+  ++record.revision;
   pair.kill('A');
   pair.restart('B');
   pair.arbiter.write(record);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/check.h"
 #include "protocol/flow/tuning.h"
 
 namespace abreast::replica {
@@ -25,7 +26,7 @@ Primary::Primary(Replica& replica)
       founding_(session_.record().epoch == 0),
       has_listened_(!founding_ && session_.record().reason != kRestartedReason),
       knows_table_(replica.hands_on_table) {
-  replica.outflow.direct_alone_to(replica.egress);
+  replica.outflow.direct_to(replica.egress);
   update_clearance();
   // The table may show what the last primary never let leave.
   if (!replica.inherited_link) replica.outflow.gate().cover(first_batch_);
@@ -50,12 +51,29 @@ Primary::Primary(Replica& replica)
   }
 }
 
+void Primary::enter(PartnerStage stage) {
+  ABREAST_CHECK(may_follow(stage, stage_));
+  stage_ = stage;
+}
+
+// In each round, once the record has been acted on.
+void Primary::check_stage() const {
+  using enum PartnerStage;
+  ABREAST_CHECK(peer_.has_value() == (stage_ >= kGreeting));
+  ABREAST_CHECK(checkpointer_.has_value() == (stage_ >= kCopying));
+  ABREAST_CHECK(has_cut() == (checkpointer_ && checkpointer_->last_cut() > 0));
+  // One machine releases at a time.
+  ABREAST_CHECK(partner_releases() == replica_.outflow.discards());
+  // Only a twin that could take over, or an operator, lets output leave without a commit.
+  ABREAST_CHECK(durability_.holds_output() || stage_ >= kEnrolled || durability_.is_alone());
+}
+
 Time Primary::advance() {
   const Clocks& clocks = replica_.clocks;
   Egress& clients = replica_.egress;
   guest_.pump();
   // Without a lease a server that is starting stands still, and so can't show that it will fail.
-  if (!has_listened_ && !clients.may_release() && !replica_.settings.pause_when_alone &&
+  if (!has_listened_ && !clients.has_lease() && !replica_.settings.pause_when_alone &&
       last_cut_.batch == 0 && !peer_)
     way_back_ends_at_ = clocks.awake + kServerListensWithin;
   read_processor_time();
@@ -75,6 +93,7 @@ Time Primary::advance() {
   keep_authority();
   if (successor()) return clocks.now;
   keep_disks();
+  check_stage();
   announce();
   if (is_resending()) rto_recovery_.ask_no_sooner_than(clocks.now + replica_.settings.heartbeat);
   rto_recovery_.advance(clocks.now, output_flows());
@@ -91,44 +110,42 @@ Time Primary::advance() {
   if (!deploy_.holds_guest()) issue_input(may_checkpoint);
   if (replica_.crash_trial.is_under_way()) try_next_suspect();
   if (checkpointer_) tell_of_convictions();
-  if (checkpointer_ && !replica_.outflow.discards()) copy_table_ahead();
+  if (stage_ == PartnerStage::kCopying || stage_ == PartnerStage::kCutting) copy_table_ahead();
   if (takes_input()) {
     took_input_at_ = clocks.now;
     next = std::min(next, next_tick());
   }
   if (stream_) next = std::min(next, stream_->advance());
-  if (takeover_ && started() && clients.may_release()) {
+  if (takeover_ && started() && clients.has_lease()) {
     takeover_->serving(clocks.now, clients.resets_sent());
   }
-  if (switchover_phase_ == SwitchoverPhase::kPaused) demote_if_still();
+  if (stage_ == PartnerStage::kPaused) demote_if_still();
   return std::min(next, release());
 }
 
 // As far as this replica can tell, clients are being answered, by one machine or the other.
 bool Primary::output_flows() const {
-  bool is_released = !replica_.outflow.discards() || !comparator_.has_output() ||
+  bool is_released = !partner_releases() || !comparator_.has_output() ||
                      replica_.clocks.now < released_at_ + tuning::kGuestIsSilentAfter;
-  return is_released && replica_.egress.may_release() &&
+  return is_released && replica_.egress.has_lease() &&
          batcher_.guest_stuck_for() < tuning::kGuestIsSilentAfter;
 }
 
 Time Primary::send_heartbeat() {
-  if (is_releasing_ && replica_.outflow.discards())
-    is_releasing_ = !replica_.environment.frames_have_left();
+  if (is_releasing_ && partner_releases()) is_releasing_ = !replica_.environment.frames_have_left();
   if (peer_->has_detoured_frames() && replica_.environment.frames_have_left())
     peer_->on_detoured_frames_left();
   return peer_->beat(
       checkpointer_ ? checkpointer_->last_cut() : 0,
       {.stamp_ns = replica_.service_clock.stamp(replica_.clocks.now),
        .day_offset_ns = replica_.service_clock.day_offset_ns(),
-       .restoration_to_await = session_.restoration_to_await(),
        .health = health(),
        .enrolled = session_.record().backup == peer_->member(),
        .wants_switchover = paused() || wants_switchover(),
        .obstacle = own_obstacle(),
        .queueing_ns = controller_.paced_queueing().count(),
        .throttles_feed = controller_.throttles_feed(),
-       .join_still_ms = checkpointer_ ? checkpointer_->join_still_ms() : uint16_t{0},
+       .most_drift_mib = static_cast<uint16_t>(controller_.most_drift_bytes() >> 20),
        .guest_is_at_work = controller_.guest_off_work_for() < tuning::kAveragingTime,
        .sound_batch = runaway_guard_.sound_batch(),
        .gateway = replica_.health.gateway_probe.news(
@@ -155,14 +172,12 @@ Time Primary::keep_checkpoints() {
 }
 
 void Primary::issue_input(bool may_cut) {
-  const bool has_lease = replica_.egress.may_release();
+  const bool has_lease = replica_.egress.has_lease();
   // What a guest sends again, even by its own timers, must not fall into the moment before the
   // lease is in. But a service that is starting, or that must pair first, needs a first batch
   // before any lease.
   const bool is_first = guest_.last_fed() < first_batch_;
-  const bool needs_no_lease =
-      is_first && (founding_ || is_pairing() ||
-                   (replica_.settings.pause_when_alone && !session_.record().backup));
+  const bool needs_no_lease = is_first && (founding_ || awaits_backup());
   // Such a service has no lease until a backup joins, and takes none until its server listens.
   const bool starts_before_lease = replica_.settings.pause_when_alone && !has_listened_ &&
                                    !has_lease && !founding_ && !peer_ && started() &&
@@ -197,8 +212,7 @@ void Primary::issue_input(bool may_cut) {
 
 // What a guest is about to send again would otherwise leave twice.
 Time Primary::release() {
-  if (replica_.outflow.discards() || !replica_.egress.may_release() || is_resending())
-    return Time::max();
+  if (partner_releases() || !replica_.egress.has_lease() || is_resending()) return Time::max();
   replica_.outflow.flush();
   comparator_.release(replica_.clocks.now);
   released_at_ = replica_.clocks.now;
@@ -209,7 +223,8 @@ Time Primary::release() {
 
 // Clients wait for whatever is left of it at a joiner's first cut.
 void Primary::copy_table_ahead() {
-  if (replica_.clocks.now < next_table_copy_ || (controller_.throttles_resync() && !is_pairing()))
+  if (replica_.clocks.now < next_table_copy_ ||
+      (controller_.throttles_resync() && !clients_await_joiner()))
     return;
   next_table_copy_ = replica_.clocks.now + tuning::kTableCopyEvery;
   stream_->send_table(comparator_.copy_more(tuning::kSlotsInTableCopy));
@@ -222,6 +237,7 @@ void Primary::stop_releasing() {
   const bool holds_some = comparator_.has_output() || !replica_.outflow.gate().empty();
   if (holds_some && !owed_batch_) owed_batch_ = wire::Batch::kResend;
   replica_.outflow.discard();
+  enter(PartnerStage::kReleasing);
   comparator_.release(replica_.clocks.now);
   stream_->send_table(comparator_.summaries());
   if (!owed_batch_) return;
@@ -239,7 +255,7 @@ void Primary::repeat_resets() {
   for (const lockstep::Report& reset :
        replica_.recent_resets.take_repeats(replica_.clocks.now, is_in_use)) {
     replica_.outflow.gate().cover(guest_.consumed() + 1 + reset.batches_ahead);
-    if (replica_.outflow.discards()) {
+    if (partner_releases()) {
       stream_->add({reset});
     } else {
       comparator_.repeat_reset(reset);
@@ -249,8 +265,8 @@ void Primary::repeat_resets() {
 
 // Nobody knows how much of what the backup was given has left.
 void Primary::resume_releasing() {
-  if (!replica_.outflow.discards()) return;
-  replica_.outflow.direct_alone_to(replica_.egress);
+  if (!partner_releases()) return;
+  replica_.outflow.direct_to(replica_.egress);
   is_releasing_ = true;
   hold_timer_.on_released_through(UINT64_MAX);
   suspicion_ = {};
@@ -261,7 +277,7 @@ void Primary::resume_releasing() {
 // The backup is getting on. That includes the last round trip's output, which it has yet to see, so
 // resume_releasing() can't rely on the comparator alone.
 void Primary::note_released() {
-  ABREAST_CHECK(replica_.outflow.discards());
+  ABREAST_CHECK(partner_releases());
   comparator_.release(replica_.clocks.now);
   Duration silence = replica_.clocks.now - released_at_;
   if (silence > replica_.settings.peer_timeout) replica_.recent_resets.note_outage(silence);
@@ -282,7 +298,7 @@ bool Primary::is_pushed_back() const {
 bool Primary::takes_input() const {
   const bool has_room =
       batcher_.has_room() || (suspicion_.is_voiced() && batcher_.guest_lag() == Duration{});
-  return replica_.egress.may_release() && !owed_batch_ && has_room &&
+  return replica_.egress.has_lease() && !owed_batch_ && has_room &&
          held_bytes() < tuning::kMaxHeldBytes && !is_pushed_back() && !paused() &&
          !deploy_.holds_input();
 }
@@ -299,7 +315,7 @@ bool Primary::wants_packets() {
       controller_.pushes_back() && controller_.guest_off_work_for() < controller_.hold_limit();
   bool wants = (takes_input() && !drains && batcher_.has_room() && !batcher_.full() &&
                 !replica_.crash_trial.is_under_way()) ||
-               switchover_phase_ == SwitchoverPhase::kDemoted;
+               is_demoted();
   if (!wants) {
     replica_.health.gateway_probe.excuse();
     replica_.health.shared_mac.excuse();
@@ -309,7 +325,7 @@ bool Primary::wants_packets() {
 
 void Primary::on_packet(const wire::MacAddress& next_hop, const wire::Packet& packet,
                         Duration waited) {
-  if (switchover_phase_ == SwitchoverPhase::kDemoted) [[unlikely]] {
+  if (is_demoted()) [[unlikely]] {
     return peer_->send(0, Relay{next_hop, packet.bytes});
   }
   if (packet.segment.dials() && replica_.crash_trial.offenders().bars(packet.segment.source))
@@ -338,6 +354,7 @@ void Primary::issue_batch(uint8_t flags, Batcher::Brings brings) {
   last_cut_at_ = replica_.clocks.now;
   save_is_requested_ = false;
   if (is_backups_cut) checkpointer_->cut(header, paused());
+  if (is_backups_cut && !has_cut()) enter(PartnerStage::kCutting);
   note_cut_for_deploy();
 }
 
@@ -350,7 +367,7 @@ void Primary::start_checkpointer(Checkpointer::Start start) {
 }
 
 bool Primary::wants_cut() const {
-  if (checkpointer_->last_cut() == 0 && !lets_joiner_cut()) return false;
+  if (!has_cut() && !lets_joiner_cut()) return false;
   // A cut ends the guest's turn, and the input that is left would wait for all of the next.
   if (has_cut() && controller_.takes_turns() && !controller_.pushes_back() &&
       !replica_.input_queue.empty())
@@ -361,7 +378,7 @@ bool Primary::wants_cut() const {
 
 void Primary::cut() {
   if (may_switch_over()) {
-    switchover_phase_ = SwitchoverPhase::kPaused;
+    enter(PartnerStage::kPaused);
     replica_.switchover.pause(replica_.clocks.now);
   }
   // A new build has no twin yet to be judged by.
@@ -386,9 +403,8 @@ void Primary::on_guest_output(const Output& output) {
   // unless it has forgotten the connection.
   bool before_our_time = guest_.consumed() + 1 < first_batch_;
   // What a guest sends again isn't held, so without a lease it is lost and must be asked for anew.
-  bool is_resent = guest_.consumed() + 1 == resend_batch_ && !replica_.outflow.discards();
-  if (is_resent && !replica_.egress.may_release() && !owed_batch_)
-    owed_batch_ = wire::Batch::kResend;
+  bool is_resent = guest_.consumed() + 1 == resend_batch_ && !partner_releases();
+  if (is_resent && !replica_.egress.has_lease() && !owed_batch_) owed_batch_ = wire::Batch::kResend;
   if (!has_listened_ && (output.report.is_datagram() ||
                          (output.report.has(wire::kSyn) && !output.report.has(wire::kAck))))
     has_dialled_ = true;
@@ -404,14 +420,14 @@ void Primary::on_guest_output(const Output& output) {
   if (!output.payload.empty()) answer_waits_.on_answer(replica_.clocks.now);
   const uint64_t fresh = comparator_.fresh_segments();
   // If the backup went, nobody would know which of its datagrams had left. So none is kept.
-  if (!output.report.is_datagram() || !replica_.outflow.discards())
+  if (!output.report.is_datagram() || !partner_releases())
     comparator_.take(lockstep::kPrimary, output.report, output.payload);
   if (input_log_.is_on()) {
     if (!output.payload.empty()) miscompare_rate_.on_answer();
     input_log_.on_output(guest_.consumed() + 1, output.report, output.payload,
                          comparator_.fresh_segments() != fresh);
   }
-  if (!replica_.outflow.discards()) return;
+  if (!partner_releases()) return;
   if (!output.payload.empty()) hold_timer_.on_response(guest_.consumed() + 1, replica_.clocks);
   if (output.report.is_drawn != 0 && output.report.has(wire::kSyn))
     replica_.outflow.note_repeated_syn(output.report.tuple.client);
@@ -441,24 +457,29 @@ void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   batcher_.primary_consumed(consumed.batch, controller_.longest_guest_lag());
   comparator_.consumed(lockstep::kPrimary, consumed.batch);
   if (checkpointer_) checkpointer_->on_guest_consumed(consumed);
-  if (replica_.outflow.discards()) stream_->end_batch(consumed.batch);
+  if (partner_releases()) stream_->end_batch(consumed.batch);
 }
 
 void Primary::on_guest_parked() {
   if (save_alone()) return;
-  auto describe = [&] { replica_.disk.describe(session_.record(), last_cut_, guest_); };
+  // The record may have gone on since the last round, and the backup names the commit by the
+  // link's.
+  auto describe = [&] {
+    store::Term term = session_.record().term();
+    term.epoch = peer_->epoch();
+    replica_.disk.describe(term, last_cut_, guest_);
+  };
   std::optional<Cut> cut = checkpointer_ ? checkpointer_->capture(describe) : std::nullopt;
   if (!cut) return guest_.resume();
   cut->may_be_dying = last_cut_.may_be_dying;
   cut->is_in_doubt = runaway_guard_.sound_batch() < cut->batch;
   cut->digests = replica_.environment.guest_digests();
   cut->release = replica_.environment.guest_release().id;
-  bool first = checkpointer_->last_cut() == 1;
-  if (first) {
+  if (stage_ == PartnerStage::kCutting) {
     stop_releasing();
     controller_.on_paired(peer_->member().value().name);
     replica_.outflow.gate().cover(cut->batch);
-    meet_partners_disk();
+    meet_partners_disk(/*is_in_step=*/false);
   }
   stream_->send_cut(guest_.rewriter().take_changes(), *cut);
 }
@@ -470,17 +491,18 @@ void Primary::on_guest_question(const wire::FileQuestion& question) {
 bool Primary::on_message(const Message& message) {
   if (!peer_ || peer_->lost()) return false;
   if (message.epoch != peer_->epoch()) {
-    if (const auto* promoted = std::get_if<Promoted>(&message.body)) return on_promoted(*promoted);
+    if (const auto* promoted = std::get_if<Promoted>(&message.body))
+      return on_promoted(*promoted, message.epoch);
     // The old primary's heartbeats and pings go on until it hears of the switchover.
-    return message.epoch + 1 == peer_->epoch() &&
-           (std::holds_alternative<Heartbeat>(message.body) ||
-            std::holds_alternative<Ping>(message.body));
+    return message.epoch < peer_->epoch() && (std::holds_alternative<Heartbeat>(message.body) ||
+                                              std::holds_alternative<Ping>(message.body));
   }
   if (const auto* hello = std::get_if<Hello>(&message.body)) {
     if (!peer_->on_hello(*hello, replica_.self)) return false;
     replica_.meet_partner(hello->terms);
     dial_back_.emplace(hello->member);
     replica_.environment.log(fmt::format("Resyncing {}.", hello->member.name));
+    enter(PartnerStage::kCopying);
     start_checkpointer(Checkpointer::Start::kCopying);
     end_save();
     stream_->send_offsets(guest_.rewriter().take_everything());
@@ -500,7 +522,9 @@ bool Primary::on_message(const Message& message) {
     on_ack(*ack);
     // A checkpoint counts as confirmed from when its install begins.
     const uint64_t installing = ack->installs != 0 ? 1 : 0;
-    joiner_has_installed_ |= message.checkpoint > installing;
+    if (stage_ == PartnerStage::kReleasing && message.checkpoint > installing &&
+        checkpointer_->last_confirmed() > 0)
+      enter(PartnerStage::kInstalled);
     return true;
   }
   if (const auto* answer = std::get_if<wire::FileAnswer>(&message.body)) {
@@ -513,7 +537,7 @@ bool Primary::on_message(const Message& message) {
     return true;
   }
   if (const auto* saved = std::get_if<Saved>(&message.body)) {
-    if (replica_.outflow.discards()) disks_.on_partners(*saved);
+    if (partner_releases()) durability_.on_partners(*saved);
     return true;
   }
   if (std::holds_alternative<Withdraw>(message.body)) {
@@ -525,6 +549,7 @@ bool Primary::on_message(const Message& message) {
   if (std::holds_alternative<Confirm>(message.body)) {
     const std::optional<uint64_t> batch = checkpointer_->on_confirm(message.checkpoint);
     if (!batch) return false;
+    durability_.on_twin_has(*batch);
     suspicion_.on_confirmed(*batch);
     hold_timer_.on_released_through(*batch);
     answer_waits_.on_checkpoint(*batch, replica_.clocks.now);
@@ -552,7 +577,7 @@ void Primary::on_ack(const HeartbeatAck& ack) {
   suspicion_.on_backups_word(ack.suspects_primary != 0);
   note_spare(ack);
   way_changes_.note_cause(forces_detour(ack.obstacle));
-  if (changes_way && replica_.outflow.discards() && switchover_phase_ == SwitchoverPhase::kNone &&
+  if (changes_way && partner_releases() && !paused() &&
       way_changes_.calls_for_resend(ack.detours != 0, replica_.clocks.awake)) {
     owed_batch_ = owed_batch_.value_or(0) | wire::Batch::kResend;
   }
@@ -613,7 +638,7 @@ void Primary::on_image(ImageEvent event, uint64_t /*checkpoint*/) {
 
 bool Primary::request_checkpoint(Overwrite overwrite) {
   if (checkpointer_) checkpointer_->request(overwrite);
-  save_is_requested_ = replica_.settings.stores;
+  save_is_requested_ = replica_.settings.stores || (!has_cut() && makes_commits());
   return checkpointer_ || save_is_requested_;
 }
 

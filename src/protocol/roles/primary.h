@@ -1,19 +1,20 @@
 // The replica that clients send to. It numbers their input, and streams that and its guest's output
-// to the backup, which compares and releases. While it has no backup it releases by itself. It
-// finds itself a backup, and drops one that fails.
+// to the backup, which compares and releases. While it has no backup it releases what a keeper
+// holds. It finds itself a backup, and drops one that fails.
 #pragma once
 
 #include "protocol/datapath/answer_waits.h"
 #include "protocol/datapath/checkpointer.h"
 #include "protocol/datapath/hold_timer.h"
 #include "protocol/datapath/replication_stream.h"
-#include "protocol/durable/input_log.h"
+#include "protocol/durable/durability.h"
 #include "protocol/egress/rto_recovery.h"
 #include "protocol/guards/runaway_guard.h"
 #include "protocol/guards/suspicion.h"
 #include "protocol/health/dial_back.h"
 #include "protocol/health/parting.h"
 #include "protocol/health/way_changes.h"
+#include "protocol/roles/partner_stage.h"
 #include "protocol/roles/role.h"
 
 namespace abreast::replica {
@@ -41,10 +42,7 @@ class Primary : public Role {
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   void on_testimony(const Testimony& testimony) override;
-  void testify(Testimony& own) const override {
-    own.has_joiner = peer_ && is_pairing();
-    own.is_deaf = !is_listening_;
-  }
+  void testify(Testimony& own) const override { own.is_deaf = !is_listening_; }
   bool prepare_to_revive() override;
   bool request_checkpoint(Overwrite overwrite) override;
   bool give(const wire::Order& order) override;
@@ -56,12 +54,18 @@ class Primary : public Role {
   void describe(Status& status) const override;
 
  private:
-  enum class SwitchoverPhase { kNone, kPaused, kDemoted };
   enum class SaveStep { kIdle, kParking, kCapturing };  // of a checkpoint that no backup gets
   enum class Tenure {
     kWelcome,
     kEnding,  // its lease is being taken back, so that it can be dropped
   };
+
+  void enter(PartnerStage stage);
+  void check_stage() const;
+  bool has_cut() const { return stage_ >= PartnerStage::kCutting; }
+  bool partner_releases() const { return stage_ >= PartnerStage::kReleasing; }
+  bool paused() const { return stage_ >= PartnerStage::kPaused; }
+  bool is_demoted() const { return stage_ == PartnerStage::kDemoted; }
 
   // The data path, in primary.cc.
 
@@ -80,7 +84,6 @@ class Primary : public Role {
   bool twin_rests() const { return checkpointer_ && checkpointer_->twin_rests(); }
 
   // Output: releasing it, or following the backup as that does.
-  bool has_cut() const { return checkpointer_ && checkpointer_->last_cut() > 0; }
   bool is_resending() const { return owed_batch_ || guest_.consumed() < resend_batch_; }
   Time release();
   void copy_table_ahead();
@@ -98,13 +101,13 @@ class Primary : public Role {
   // Storage, in primary_storage.cc.
   void keep_disks();
   void update_clearance();
-  void meet_partners_disk();
+  void meet_partners_disk(bool is_in_step);
   void send_clearance();
-  void change_disks();
   bool may_replace_for_disk() const;
   Time next_save() const;
   Time keep_saving();
-  bool saves_alone() const;
+  bool makes_commits() const;
+  bool saves_alone() const { return !has_cut() && makes_commits(); }
   bool wants_cut_alone() const;
   void cut_alone();
   bool save_alone();
@@ -117,9 +120,8 @@ class Primary : public Role {
   void tell_of_convictions();
   void hand_on(const CrashTrial& trial);
   void foresee_crash(bool handles_fault);
-  // For how long output has waited for the disks, since they last got any further.
-  Duration disk_wait() const { return replica_.clocks.awake - cleared_at_; }
   Obstacle disks_obstacle() const;
+  std::string note_on_wait() const;
   void describe_disks(Status& status) const;
 
   // A deploy, in primary_deploy.cc.
@@ -139,28 +141,29 @@ class Primary : public Role {
   void keep_authority();
   void keep_session();
   void claim_first_epoch();
-  bool joiner_keeps_spare_out() const;
-  bool join_stands_still() const;
-  void end_joiners_turn();
   void keep_joiner();
   void keep_backup();
-  void repair_rollback();
   void drop_peer();
+  bool backup_may_leave() const;
   std::optional<std::string> peer_fault() const;
   Time arbiter_allows_until() const;
   Time lease_until() const;
   Time grant_until() const;
-  // It has put its partner out, and may release nothing until it has another or goes alone.
-  bool is_pairing() const { return session_.record().standby.has_value(); }
+  // No answer can leave until a joiner is in the record.
+  bool awaits_backup() const {
+    return replica_.settings.pause_when_alone && !session_.record().backup &&
+           !session_.record().serves_alone;
+  }
+  // Nor while no keeper is at work.
+  bool clients_await_joiner() const {
+    return awaits_backup() || (!session_.record().backup && !durability_.keeper().stands_in() &&
+                               !durability_.is_alone());
+  }
   void note_spare(const HeartbeatAck& ack);
-  bool standby_writes() const { return session_.lonely_writes() < tuning::kWritesMissedByTheDead; }
-  bool pair_may_yet_form() const;
-  void go_alone_if_due();
   bool lets_joiner_cut() const;
   Duration touch_interval() const;
-  // Clients wait for the resync while it pairs.
   checkpoint::Throttle resync_throttle() const {
-    return is_pairing() ? checkpoint::Throttle::kNone : controller_.resync_throttle();
+    return clients_await_joiner() ? checkpoint::Throttle::kNone : controller_.resync_throttle();
   }
   bool started() const { return guest_.consumed() >= first_batch_; }
   // A server that was started anew may yet fail to, and the disks have the old one until a
@@ -170,7 +173,7 @@ class Primary : public Role {
     return !has_listened_ && !has_dialled_ && first_epoch_ != 0 &&
            replica_.clocks.awake < way_back_ends_at_;
   }
-  bool serving() const { return replica_.egress.may_release() && started() && has_listened_; }
+  bool serving() const { return replica_.egress.has_lease() && started() && has_listened_; }
 
   // Health, in primary_health.cc.
   void bear_pauses();
@@ -195,12 +198,11 @@ class Primary : public Role {
   Hearing hearing() const;
 
   // A switchover, in primary_authority.cc too: see switchover.h.
-  bool paused() const { return switchover_phase_ != SwitchoverPhase::kNone; }
   void inherit(const InheritedLink& link);
   bool wants_switchover() const;
   bool may_switch_over() const;
   void demote_if_still();
-  bool on_promoted(const Promoted& promoted);
+  bool on_promoted(const Promoted& promoted, uint64_t epoch);
   void step_down();
 
   Guest& guest_;
@@ -215,8 +217,9 @@ class Primary : public Role {
   DeliveryProbe delivery_probe_{random_number(replica_.environment)};
   WayChanges way_changes_;
   Parting backups_parting_{replica_.settings.guest_timeout};
-  std::optional<Peer> peer_;
-  std::optional<Checkpointer> checkpointer_;  // once the peer has said hello
+  PartnerStage stage_ = PartnerStage::kNone;
+  std::optional<Peer> peer_;                  // from kGreeting on
+  std::optional<Checkpointer> checkpointer_;  // from kCopying on
   std::optional<ReplicationStream> stream_;   // likewise
   std::optional<DialBack> dial_back_;         // likewise
   Checkpointer::Counts counts_;
@@ -229,18 +232,17 @@ class Primary : public Role {
   RunawayGuard runaway_guard_{replica_.environment, replica_.clocks, session_.record(),
                               replica_.settings};
 
-  DiskRoll disks_{replica_.self, guest_.last_fed(), replica_.clocks.now};
   std::optional<Clearance> sent_clearance_;
   InputLog input_log_{replica_.environment, replica_.disk, replica_.settings.logs_input};
+  Durability durability_{replica_.environment, replica_.settings, replica_.clocks, replica_.disk,
+                         input_log_};
   MiscompareRate miscompare_rate_;
   wire::Repeats sent_repeats_ = wire::Repeats::kNever;
-  std::optional<Time> disks_wanted_since_;
-  uint64_t cleared_batch_ = 0;
   uint64_t last_orders_batch_ = 0;
-  Time cleared_at_ = replica_.clocks.awake;
   SaveStep save_step_ = SaveStep::kIdle;
   bool save_is_requested_ = false;
   bool is_replacing_backup_ = false;
+  std::string logged_keeper_;
   bool is_listening_ = false;
   bool handles_fault_ = false;
   bool has_handed_on_trial_ = false;
@@ -277,14 +279,9 @@ class Primary : public Role {
   bool is_proven_well_ = false;
   Suspicion suspicion_;
   uint64_t miscompares_ = 0;
-  Time rests_until_ = Time::min();  // see tuning::kRestAfterFailedPairing
   Tenure backups_tenure_ = Tenure::kWelcome;
-  // Its first checkpoint, by its own word. Only then does it know whether it is a twin.
-  bool joiner_has_installed_ = false;
-  Health last_ailment_ = Health::kHealthy;  // that its heartbeats have told of
   // Until the last frame that this machine released has left it, a joiner gets no lease.
   bool is_releasing_ = true;
-  SwitchoverPhase switchover_phase_ = SwitchoverPhase::kNone;
   Time unshared_at_{};  // when it last announced its own MAC address
   Hearing logged_hearing_ = Hearing::kAll;
   Demoted demoted_;

@@ -7,54 +7,48 @@
 namespace abreast::replica {
 
 constexpr Duration kTouchEveryAlone = 100ms;
-// How long the arbiter's word lasts. No other replica can take over from a lone primary, so this
-// guards only against one that an operator has replaced.
+// How long the arbiter's word lasts, and a second seat's. No answer rests on it, since a seat that
+// has helped a successor keeps no commit of this replica's. It ends a claim to the address.
 constexpr Duration kArbiterLeaseLasts = 750ms;
 constexpr const char* kResyncStoodStill =
     "its copy stood still, as on a path that drops packets of the link's full MTU";
 
 void Primary::keep_authority() {
-  if (triage_.primarys_health() != Health::kHealthy) last_ailment_ = triage_.primarys_health();
   keep_session();
   if (successor()) return;
   session_.advance(touch_interval());
   replica_.egress.follow_clock(replica_.service_clock.stamp(replica_.clocks.now));
-  replica_.egress.set_lease(lease_until(),
-                            is_pairing() ? Egress::Leave::kAddress : Egress::Leave::kAll);
+  replica_.egress.set_lease(lease_until());
 }
 
 Duration Primary::touch_interval() const {
-  if (session_.record().backup) return replica_.settings.touch_interval;
-  return is_pairing() && replica_.clocks.now < replica_.overtime_ends_at()
-             ? tuning::kTouchWhilePairingEvery
-             : kTouchEveryAlone;
+  return session_.record().backup ? replica_.settings.touch_interval : kTouchEveryAlone;
 }
 
 Time Primary::arbiter_allows_until() const {
   const Settings& settings = replica_.settings;
   if (founding_ || session_.trust() == ArbiterSession::Trust::kForeign) return Time::min();
-  if (is_pairing())
-    return std::min(session_.vouched_at() + tuning::kPairingLeaseLasts,
-                    replica_.overtime_ends_at());
   Time by_arbiter = session_.vouched_at() + kArbiterLeaseLasts;
-  if (!session_.record().backup) return settings.pause_when_alone ? Time::min() : by_arbiter;
+  if (!session_.record().backup) {
+    if (awaits_backup()) return Time::min();
+    const Seats& seats = replica_.seats;
+    return seats.needs_second() ? std::min(by_arbiter, seats.backed_until()) : by_arbiter;
+  }
   return settings.pause_without_arbiter ? by_arbiter : Time::max();
 }
 
 Time Primary::lease_until() const {
-  if (session_.is_silenced_by_swap() || switchover_phase_ == SwitchoverPhase::kDemoted)
-    return Time::min();
+  if (session_.is_silenced_by_swap() || is_demoted()) return Time::min();
   if (!session_.record().backup) return arbiter_allows_until();
   return std::min(peer_ ? peer_->lease_until() : Time::min(), arbiter_allows_until());
 }
 
 Time Primary::grant_until() const {
-  if (backups_tenure_ == Tenure::kEnding || is_releasing_ || is_pairing()) return Time::min();
+  if (backups_tenure_ == Tenure::kEnding || is_releasing_) return Time::min();
   return std::min(arbiter_allows_until(), replica_.clocks.now + controller_.longest_lease());
 }
 
 void Primary::keep_session() {
-  if (session_.has_lost_strike() && peer_ && peer_->is_heard()) repair_rollback();
   if (session_.swapping()) return;
   const Record& record = session_.record();
   if (record.epoch == 0) return claim_first_epoch();
@@ -71,8 +65,7 @@ void Primary::keep_session() {
     replica_.environment.log("The service has started.");
   }
   if (peer_ && peer_->epoch() != record.epoch) {
-    note_ = fmt::format("{} in epoch {}: {}.", is_pairing() ? "Pairing anew" : "Alone",
-                        record.epoch, record.reason);
+    note_ = fmt::format("Without a backup in epoch {}: {}.", record.epoch, record.reason);
     drop_peer();
   }
   if (record.backup) {
@@ -80,7 +73,6 @@ void Primary::keep_session() {
   } else if (peer_) {
     keep_joiner();
   }
-  go_alone_if_due();
 }
 
 void Primary::note_spare(const HeartbeatAck& ack) {
@@ -89,34 +81,8 @@ void Primary::note_spare(const HeartbeatAck& ack) {
   replica_.has_warm_spare |= ack.counts_on_spare != 0;
 }
 
-// A standby that has no use for more time stops writing the record: see standby.h. A spare that
-// has summoned this replica must first start a guest.
-bool Primary::pair_may_yet_form() const {
-  const bool was_summoned = session_.record().standby.value().attempt > 1 && replica_.has_caller();
-  return standby_writes() || was_summoned || (peer_ && !join_stands_still());
-}
-
-// Rule 25: the one way from a standby to releasing alone. A guest that stands still could answer
-// nobody, and the standby's may.
-void Primary::go_alone_if_due() {
-  if (!is_pairing() || session_.swapping() || replica_.settings.pause_when_alone) return;
-  const Time due_at =
-      pair_may_yet_form() ? replica_.overtime_ends_at() : session_.pairing_ends_at();
-  if (replica_.clocks.now < due_at || triage_.guest_stands_still()) return;
-  Record next = session_.record();
-  next.standby.reset();
-  note_ =
-      fmt::format("Alone in epoch {}, since no spare paired in time: {}.", next.epoch, next.reason);
-  replica_.environment.log(note_);
-  replica_.forget_spare();
-  rests_until_ = replica_.clocks.now + tuning::kRestAfterFailedPairing;
-  if (has_cut() && checkpointer_->last_confirmed() == 0)
-    peer_->lose("its first checkpoint came too late");
-  replica_.swap_partner_out(std::move(next));
-}
-
 bool Primary::lets_joiner_cut() const {
-  return replica_.clocks.now >= rests_until_ && (is_pairing() || controller_.lets_joiner_cut());
+  return clients_await_joiner() || controller_.lets_joiner_cut();
 }
 
 // Only once the guest is up, so a server that can't start doesn't use up the operator's word.
@@ -128,62 +94,31 @@ void Primary::claim_first_epoch() {
   session_.swap(session_.with_only(replica_.self, "the service started"));
 }
 
-// The machine that was put out may have restarted, and beaten the warm spare to the place.
-bool Primary::joiner_keeps_spare_out() const {
-  const std::optional<StandbyPlace>& loser = session_.record().standby;
-  return replica_.has_warm_spare && loser && peer_->member() &&
-         loser->member.name == peer_->member()->name;
-}
-
-// A copier that is at work may send nothing for a while.
-bool Primary::join_stands_still() const {
-  const bool awaits_image = checkpointer_ && checkpointer_->last_confirmed() == 0 &&
-                            peer_->last_ack().copier_is_loaded == 0;
-  const Duration still_for = awaits_image ? checkpointer_->join_still_ms() * 1ms : 0ms;
-  return std::max(still_for, peer_->unheard_for()) >
-         tuning::kJoinStandsStillAfter + 2 * replica_.environment.distance();
-}
-
-// There is one link, and a joiner that gets nowhere must not keep another machine from it.
-void Primary::end_joiners_turn() {
-  if (peer_->unheard_for() > tuning::kWinnerWelcomesWithin + 2 * replica_.environment.distance() &&
-      !peer_->member())
-    return peer_->lose("it never said hello");
-  const bool standby_asks =
-      standby_writes() && replica_.has_caller() && !replica_.settings.pause_when_alone;
-  const bool another_waits = joiner_keeps_spare_out() || standby_asks;
-  if (another_waits && join_stands_still() && replica_.clocks.now < replica_.overtime_ends_at())
-    peer_->lose("its join stood still, and another machine was waiting");
-}
-
 void Primary::keep_joiner() {
-  if (is_pairing()) end_joiners_turn();
   std::optional<std::string> fault = peer_fault();
   backups_tenure_ = fault ? Tenure::kEnding : Tenure::kWelcome;
   if (fault) {
-    if (peer_->may_release() && replica_.outflow.discards()) return;
+    if (peer_->may_release() && partner_releases()) return;
     note_ = fmt::format("A backup could not join: {}.", *fault);
     session_.never_mind();
     return drop_peer();
   }
-  if (!checkpointer_) return;
-  bool has_state = checkpointer_->last_confirmed() > 0 && joiner_has_installed_;
   // One that is about to be given up for its silence would only cost an epoch.
-  if (!has_state || peer_->is_overdue() || !session_.arbiter_answers()) return;
+  if (stage_ != PartnerStage::kInstalled || peer_->is_overdue() ||
+      !replica_.seats.counts(peer_->member().value().name) || !session_.arbiter_answers())
+    return;
   Record next = session_.record();
   next.backup = peer_->member();
   next.standby.reset();
-  joiner_keeps_spare_out() ? replica_.count_on_spare() : replica_.forget_spare();
-  replica_.has_warm_spare |= peer_->last_ack().counts_on_spare != 0;
+  replica_.forget_spare();
   replica_.environment.log(
       fmt::format("{} has caught up, and enters the record.", next.backup->name));
   session_.swap(std::move(next));
 }
 
 void Primary::keep_backup() {
+  if (stage_ == PartnerStage::kInstalled) enter(PartnerStage::kEnrolled);
   std::optional<std::string> fault = peer_fault();
-  // One that is leaving counts too, since it can be dropped only by way of a sound record.
-  if (peer_ && peer_->is_heard()) repair_rollback();
   if (!fault) peer_->is_overdue() ? session_.prepare_to_swap() : session_.never_mind();
   // A sick primary still asks, to learn soon that it has been replaced.
   const bool may_part = fault && session_.arbiter_answers();
@@ -193,25 +128,11 @@ void Primary::keep_backup() {
   backups_tenure_ = drops ? Tenure::kEnding : Tenure::kWelcome;
   // One machine releases at a time.
   if (!drops || (peer_ && peer_->may_release())) return;
-  const Duration waited =
-      std::max({hold_timer_.longest_wait(replica_.clocks.awake), controller_.oldest_output(),
-                peer_ ? peer_->unheard_for() : Duration{}});
   if (replica_.has_warm_spare) triage_.on_trying_without(session_.record().backup->name);
-  const bool backup_is_sick = controller_.backup_must_go() == Cause::kBackup ||
-                              (peer_ && peer_->last_ack().leaving != Leaving::kNo);
-  replica_.swap_partner_out(replica_.eviction(*fault, waited, backup_is_sick));
-}
-
-void Primary::repair_rollback() {
-  session_.on_restoration_needed(peer_->last_ack().restoration_needed);
-  // A backup that awaits the repair has won no later epoch, and wins none before it has seen that.
-  if (session_.trust() == ArbiterSession::Trust::kRolledBack && session_.partner_awaits())
-    session_.restore();
+  session_.swap(replica_.eviction(*fault));
 }
 
 void Primary::drop_peer() {
-  // A pair that parts because of its load needs all the relief that it can get.
-  if (controller_.backup_must_go() && !is_pairing()) replica_.other_spare_fed_at = Time::min();
   controller_.on_backup_gone();
   delivery_probe_.on_backup_gone();
   replica_.health.path_probe.on_backup_gone();
@@ -220,16 +141,16 @@ void Primary::drop_peer() {
   replica_.environment.hang_up();
   end_save();
   if (checkpointer_) checkpointer_->abandon();
-  disks_.on_partner_gone();
-  switchover_phase_ = SwitchoverPhase::kNone;
+  durability_.on_partner_gone();
   replica_.switchover.fail(session_.record().reason);
   resume_releasing();
   backups_tenure_ = Tenure::kWelcome;
-  joiner_has_installed_ = is_replacing_backup_ = false;
+  is_replacing_backup_ = false;
   dial_back_.reset();
   stream_.reset();
   checkpointer_.reset();
   peer_.reset();
+  enter(PartnerStage::kNone);
 }
 
 // The revival may be written and its answer lost, so the old pair must not serve again meanwhile.
@@ -240,9 +161,18 @@ bool Primary::prepare_to_revive() {
   return true;
 }
 
+// Without it, no answer would leave unless the third seat kept the commits.
+bool Primary::backup_may_leave() const {
+  return backups_parting_.is_safe() &&
+         (stage_ < PartnerStage::kEnrolled ||
+          std::ranges::any_of(replica_.seats.others(), [&](const OtherSeat& seat) {
+            return is_fit(seat) && seat.name != peer_->member().value().name;
+          }));
+}
+
 std::optional<std::string> Primary::peer_fault() const {
   if (!peer_) return "the backup was gone";
-  if (auto fault = peer_->fault(backups_parting_.is_safe())) return fault;
+  if (auto fault = peer_->fault(backup_may_leave())) return fault;
   if (checkpointer_ && checkpointer_->resync_is_stuck()) return kResyncStoodStill;
   if (paused() && checkpointer_->still_for() > replica_.settings.hold_limit) {
     return "a switchover took too long";
@@ -257,14 +187,15 @@ std::optional<std::string> Primary::peer_fault() const {
 bool Primary::accepts_link() const {
   if (deploy_.holds_guest() || keeps_way_back()) return false;
   // A new service's resync would stand still until its first checkpoint was on the disk.
-  if (session_.record().disks.empty() && replica_.disk.saved().state == DiskHealth::kCatchingUp)
-    return false;
+  if (first_epoch_ == 0 && replica_.disk.saved().state == DiskHealth::kCatchingUp) return false;
   return replica_.settings.mode != Mode::kSolo && !peer_ && !founding_ && !session_.swapping() &&
          !session_.record().backup && session_.trust() == ArbiterSession::Trust::kSound &&
-         (is_pairing() || (started() && controller_.admits_backup()));
+         (awaits_backup() ||
+          (started() && (controller_.admits_backup() || clients_await_joiner())));
 }
 
 void Primary::on_link_up() {
+  enter(PartnerStage::kGreeting);
   peer_.emplace(replica_.environment, replica_.clocks, replica_.settings, session_.record().epoch,
                 std::nullopt);
   peer_->send(0, Welcome{session_.record(), session_.version(), replica_.secret,
@@ -274,7 +205,6 @@ void Primary::on_link_up() {
 
 void Primary::on_link_down(const std::string& reason) {
   if (peer_) return peer_->lose(reason);
-  if (!replica_.settings.stores) return;
   replica_.environment.log(fmt::format("Cannot save the image: {}.", reason));
   if (deploy_.holds_guest()) give_up_deploy("This machine could not save its checkpoint.");
   deploy_.saver_failed = deploy_.holds_guest();
@@ -282,8 +212,11 @@ void Primary::on_link_down(const std::string& reason) {
 }
 
 void Primary::on_guest_lost(const std::string& how) {
-  if (session_.record().disks.empty() && !session_.record().backup && !is_pairing() &&
-      !session_.swapping()) {
+  const bool is_only_copy =
+      replica_.settings.mode == Mode::kSolo
+          ? replica_.disk.saved().position.batch == 0 && first_epoch_ == 0
+          : first_epoch_ == 0 && durability_.cleared().batch == 0 && !has_cut();
+  if (is_only_copy && !session_.swapping()) {
     return replica_.environment.fail(
         fmt::format("The guest {}, and no backup has its state.", how));
   }
@@ -299,6 +232,7 @@ bool Primary::may_end() const {
 }
 
 void Primary::inherit(const InheritedLink& link) {
+  stage_ = PartnerStage::kEnrolled;
   peer_.emplace(replica_.environment, replica_.clocks, replica_.settings, session_.record().epoch,
                 session_.record().backup.value_or(Member{}));
   peer_->send(0, Promoted{session_.version()});
@@ -314,7 +248,7 @@ void Primary::inherit(const InheritedLink& link) {
   comparator_.count_all_as_inherited();
   last_cut_ = link.cut;
   last_cut_at_ = replica_.clocks.now;
-  meet_partners_disk();
+  meet_partners_disk(/*is_in_step=*/true);
   owed_batch_ = wire::Batch::kSwitchedOver;  // nothing was lost, so nothing is sent again
 }
 
@@ -328,6 +262,7 @@ bool Primary::may_switch_over() const {
   if (!wants_switchover() || !is_in_step()) return false;
   if (owed_batch_) return false;  // no batch may follow the last cut
   if (deploy_.is_under_way()) return false;
+  if (durability_.partners_absence() == DiskHealth::kFailing) return false;  // it could not promise
   // A primary that distrusts the arbiter would ignore the new record, and grant no lease under it.
   if (session_.trust() != ArbiterSession::Trust::kSound) return false;
   const HeartbeatAck& ack = peer_->last_ack();
@@ -340,33 +275,30 @@ bool Primary::may_switch_over() const {
 
 void Primary::demote_if_still() {
   if (!checkpointer_->stands_still() || session_.swapping() ||
-      disks_.cleared_batch() < std::min(last_cut_.batch, replica_.outflow.gate().covered()))
+      durability_.safe_through() < std::min(last_cut_.batch, replica_.outflow.gate().covered()))
     return;
   rto_recovery_.end();
   note_released();
   demoted_ = {replica_.clocks.now.time_since_epoch().count(),
               peer_->round_trip().timeout(replica_.settings).count()};
   peer_->send(checkpointer_->last_cut(), demoted_);
-  switchover_phase_ = SwitchoverPhase::kDemoted;
+  enter(PartnerStage::kDemoted);
   replica_.egress.silence();
 }
 
 // The arbiter would say the same, a round trip later. A backup's place gives no authority, so the
 // new primary's word for it is enough.
-bool Primary::on_promoted(const Promoted& promoted) {
-  if (switchover_phase_ != SwitchoverPhase::kDemoted) return false;
-  if (session_.record().epoch == peer_->epoch()) session_.on_exchanged(promoted.version);
+bool Primary::on_promoted(const Promoted& promoted, uint64_t epoch) {
+  if (!is_demoted()) return false;
+  if (session_.record().epoch == peer_->epoch()) session_.on_exchanged(epoch, promoted.version);
   keep_session();
   return true;
 }
 
 void Primary::step_down() {
   const Record& record = session_.record();
-  if (switchover_phase_ != SwitchoverPhase::kDemoted || record.backup != replica_.self) {
+  if (!is_demoted() || record.backup != replica_.self) {
     replica_.primary_heard_at = released_at_;
-    replica_.guest_fared_worse = suspicion_.exists() && record.stands_by(replica_.self);
-    replica_.was_left_out_on_trial =
-        last_ailment_ == Health::kLeftOutOnTrial && record.stands_by(replica_.self);
     return become(record.stands_by(replica_.self) ? RoleName::kStandby : RoleName::kSpare,
                   fmt::format("{} is the primary in epoch {}: {}.", record.primary.name,
                               record.epoch, record.reason));

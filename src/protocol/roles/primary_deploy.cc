@@ -16,8 +16,7 @@ constexpr Duration kSettlesWithin = 50ms;
 
 std::optional<std::string> Primary::request_deploy(const DeployOrder& order) {
   if (deploy_.is_under_way() || !deploy_.output.empty()) return "A deploy is under way already.";
-  if (!serving() || is_pairing() || session_.swapping())
-    return "The service is not serving. See `abreast status`.";
+  if (!serving() || session_.swapping()) return "The service is not serving. See `abreast status`.";
   if (wants_switchover() || paused()) return "A switchover is under way.";
   if ((peer_ || session_.record().backup) && !is_in_step())
     return "A backup is joining or leaving. Try again after `abreast wait`.";
@@ -119,7 +118,7 @@ void Primary::begin_trial() {
   if (!deploy_.is_captured ||
       (peer_ && checkpointer_->last_confirmed() < checkpointer_->last_cut()))
     return;
-  if (disks_.cleared_batch() < deploy_.batch &&
+  if (durability_.safe_through() < deploy_.batch &&
       replica_.clocks.now < deploy_.stalled_at + kSettlesWithin)
     return;
   deploy_.stage = Stage::kTrying;
@@ -161,9 +160,9 @@ Time Primary::keep_trial() {
 
 void Primary::accept_release() {
   if (!has_cut()) deploy_.checkpoint = 0;
-  if (guest_.consumed() <= deploy_.batch || disks_.cleared_batch() <= deploy_.batch ||
-      (has_cut() && checkpointer_->last_confirmed() < deploy_.checkpoint) || is_pairing() ||
-      !replica_.egress.may_release())
+  if (guest_.consumed() <= deploy_.batch || durability_.safe_through() <= deploy_.batch ||
+      (has_cut() && checkpointer_->last_confirmed() < deploy_.checkpoint) ||
+      !replica_.egress.has_lease())
     return;
   deploy_.stage = Stage::kDone;
   deploy_.stall = replica_.clocks.now - deploy_.stalled_at;

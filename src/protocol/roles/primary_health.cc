@@ -9,6 +9,7 @@ namespace abreast::replica {
 
 // The longest stall that is promised.
 constexpr Duration kNotServingOnceStuckFor = 2s;
+constexpr int kStalledAtGuestTimeouts = 3;
 
 void Primary::bear_pauses() {
   if (!peer_) return;
@@ -22,6 +23,12 @@ void Primary::bear_pauses() {
 void Primary::examine() {
   const Clocks& clocks = replica_.clocks;
   triage_.examine_primary(symptoms());
+  // A guest that has the processor would take as long on another machine.
+  replica_.seats.set_stalled(!session_.record().backup && !deploy_.holds_guest() &&
+                             batcher_.guest_stuck_for() >
+                                 kStalledAtGuestTimeouts * std::max(replica_.settings.guest_timeout,
+                                                                    kDefaultGuestTimeout) &&
+                             !controller_.guest_has_processor());
   replica_.health.cross_check.follow_bounces(replica_.egress.has_lease());
   if (session_.record().backup && peer_) vouch_for_itself();
   backups_parting_.advance(
@@ -120,8 +127,7 @@ void Primary::announce() {
 }
 
 Hearing Primary::hearing() const {
-  if (!replica_.settings.shared_mac || !peer_ || !replica_.outflow.discards())
-    return Hearing::kNotAsked;
+  if (!replica_.settings.shared_mac || !peer_ || !partner_releases()) return Hearing::kNotAsked;
   Hearing backups = peer_->last_ack().hearing;
   if (backups != Hearing::kAll && backups != Hearing::kPart) return Hearing::kBackupDeaf;
   if (!replica_.health.shared_mac.is_heard()) return Hearing::kPrimaryDeaf;
@@ -156,7 +162,7 @@ DeliveryProbe::Situation Primary::delivery_situation() const {
   const Duration transit = unread_for + batcher_.guest_lag() +
                            replica_.health.gateway_probe.queueing() +
                            std::max({peer_->round_trip().recent(), batcher_.backup_lag(),
-                                     checkpointer_->output_wait(), disk_wait()});
+                                     checkpointer_->output_wait(), durability_.wait()});
   return {.now = clocks.awake,
           .backup_may_send = checkpointer_->last_confirmed() > 0 && replica_.egress.has_lease() &&
                              peer_->has_taken_lease() && !paused(),
@@ -190,10 +196,10 @@ Readings Primary::readings() const {
                     .guest_ran = guest_ran_,
                     .packets = batcher_.packets(),
                     .answers = answers_};
-  if (!replica_.outflow.discards()) readings.release_wait = comparator_.release_wait();
+  if (!partner_releases()) readings.release_wait = comparator_.release_wait();
   if (!checkpointer_) return readings;
   const HeartbeatAck& ack = peer_->last_ack();
-  if (replica_.outflow.discards())
+  if (partner_releases())
     readings.release_wait = std::clamp<Duration>(Duration(ack.release_wait_ns), 0s, 1h);
   readings.held_bytes = held_bytes();
   readings.flood_is_lossy = replica_.health.shared_mac.is_lossy();
@@ -204,7 +210,7 @@ Readings Primary::readings() const {
   readings.outruns_joiner = checkpointer_->outruns_joiner();
   readings.checkpoint_wait = checkpointer_->output_wait();
   readings.checkpoint_head_start = checkpointer_->head_start();
-  readings.disks_hold_output = disks_.holds_output();
+  readings.disks_hold_output = durability_.holds_output();
   readings.image_bytes = replica_.environment.delivered_image_bytes();
   readings.copier_has_work = replica_.environment.copier_has_work();
   readings.copier_ran = copier_ran_;
@@ -216,12 +222,12 @@ Readings Primary::readings() const {
   readings.queueing = peer_->queueing();
   readings.lease_has_lapsed = peer_->lease_until() < clocks.now;
   readings.drop_has_begun = backups_tenure_ == Tenure::kEnding;
-  readings.backup_detours = replica_.outflow.discards() && ack.detours != 0 &&
+  readings.backup_detours = partner_releases() && ack.detours != 0 &&
                             (forces_detour(ack.obstacle) || delivery_probe_.doubts_backup() ||
                              replica_.health.path_probe.has_found_a_break());
   readings.backup_suspects_primary = suspicion_.is_voiced() && !peer_->is_silent();
   readings.backup_installs = ack.installs != 0;
-  readings.backup_stutters = replica_.outflow.discards() && triage_.partner_stutters();
+  readings.backup_stutters = partner_releases() && triage_.partner_stutters();
   readings.backup_only_waits =
       replica_.settings.mode == Mode::kPeriodic || (twin_rests() && !batcher_.backup_has_input());
   readings.backup_is_silent = peer_->is_silent();
@@ -239,7 +245,7 @@ Readings Primary::readings() const {
 bool Primary::awaits_probes() const {
   // A deploy may outlast a client's patience with ARP.
   if (deploy_.holds_input()) return true;
-  if (triage_.seeks_evidence() || (is_pairing() && replica_.egress.has_lease())) return true;
+  if (triage_.seeks_evidence()) return true;
   // While it is out of touch, another may announce the address: see Canvass.
   if (!session_.record().backup || !peer_) return session_.is_out_of_touch(Duration{});
   const bool has_gateway = replica_.health.gateway_probe.gateway() != nullptr;
@@ -291,8 +297,7 @@ Obstacle Primary::own_obstacle() const {
   // Too little for an alarm. But a takeover may well fail, and clients depend on the primary's
   // path.
   if (delivery_probe_.backup_has_failed_a_client()) return Obstacle::kBackupUntested;
-  if (session_.is_unreliable(replica_.settings.touch_interval) ||
-      replica_.canvass.may_have_missed_restart())
+  if (session_.is_unreliable(replica_.settings.touch_interval))
     return Obstacle::kPrimaryWithoutArbiter;
   if (controller_.backup_is_on_trial()) return Obstacle::kBackupOnTrial;
   const Obstacle disks = disks_obstacle();
@@ -322,7 +327,7 @@ void Primary::describe(Status& status) const {
                         session_.trust() == ArbiterSession::Trust::kSound;
   if (peer_) status.spare = std::min(peer_->last_ack().spare, Warmth::kWarm);
   status.note = session_.record().backup ? "" : note_;
-  if (is_pairing()) {
+  if (awaits_backup() && session_.record().standby) {
     status.note =
         fmt::format("Output waits for a new backup, because {}.", session_.record().reason);
   } else if (!status.serving) {

@@ -1,5 +1,4 @@
-// The primary's storage: checkpoints for the disks, the clearance of output, and the record's list
-// of the disks that count.
+// The primary's commits: checkpoints for the disks and a keeper, and the clearance of output.
 #include <fmt/format.h>
 
 #include "protocol/flow/tuning.h"
@@ -7,34 +6,36 @@
 
 namespace abreast::replica {
 
-// The address has been announced by then.
-constexpr Duration kLoneSwapWaitsFor = 50ms;
-
 void Primary::update_clearance() {
-  const Record& record = session_.record();
+  Seats& seats = replica_.seats;
   OutputGate& gate = replica_.outflow.gate();
-  disks_.on_own(replica_.disk.saved());
-  disks_.update(record, !session_.swapping(), last_cut_.batch, session_.noted_batch());
-  session_.note_partners_saved(disks_.partner(), disks_.partners_position());
-  if (peer_ && peer_->last_ack().leaving == Leaving::kAsked) disks_.on_partner_leaving();
-  disks_.clear_by_log(input_log_.synced_through());
-  replica_.disk.set_awaited(disks_.awaits_own());
-  gate.open_through(disks_.cleared_batch());
-  const bool logs_keep_up =
-      disks_.logs_lead_on_from(disks_.cleared_batch(), input_log_.needs_checkpoint_of());
-  if (disks_.cleared_batch() > cleared_batch_ || gate.covered() <= cleared_batch_ || logs_keep_up)
-    cleared_at_ = replica_.clocks.awake;
-  cleared_batch_ = disks_.cleared_batch();
-  answer_waits_.on_gate({std::max(cleared_batch_, disks_.clearance().with_backups_log),
-                         !output_leaves_by_log(), replica_.outflow.discards()},
-                        replica_.clocks.now);
-  if (replica_.outflow.discards() && switchover_phase_ != SwitchoverPhase::kDemoted)
-    send_clearance();
+  durability_.lead({.record = session_.record(),
+                    .seats = seats.others(),
+                    .may_answer_alone = !seats.needs_second(),
+                    .makes_commits = makes_commits(),
+                    .has_joiner = peer_.has_value(),
+                    .is_paired = stage_ >= PartnerStage::kEnrolled,
+                    .last_cut = last_cut_.batch,
+                    .covered = gate.covered()});
+  seats.note_cleared(durability_.cleared());
+  gate.open_through(durability_.safe_through());
+  replica_.outflow.set_alone(durability_.is_alone());
+  answer_waits_.on_gate(
+      {std::max(durability_.safe_through(), durability_.clearance().with_backups_log),
+       !output_leaves_by_log(), partner_releases()},
+      replica_.clocks.now);
+  if (partner_releases() && !is_demoted()) send_clearance();
+  const std::string& keeper = durability_.keeper().name();
+  if (keeper == logged_keeper_) [[likely]]
+    return;
+  replica_.environment.log(keeper.empty() ? fmt::format("{} keeps no more commits.", logged_keeper_)
+                                          : fmt::format("{} keeps the commits for now.", keeper));
+  logged_keeper_ = keeper;
 }
 
 // Before anything is streamed that the partner may release.
-void Primary::meet_partners_disk() {
-  disks_.on_partner(peer_->member().value_or(Member{}), replica_.clocks.now);
+void Primary::meet_partners_disk(bool is_in_step) {
+  durability_.on_partner(is_in_step);
   sent_clearance_.reset();
   sent_repeats_ = wire::Repeats::kNever;
   update_clearance();
@@ -43,69 +44,24 @@ void Primary::meet_partners_disk() {
 // After keep_authority(), so that the record is this replica's.
 void Primary::keep_disks() {
   update_clearance();
-  change_disks();
-  // Nothing leaves beside a standby, and the two judge each other by the pace of their writes.
-  if (!session_.record().standby)
-    session_.hasten_notice(deploy_.is_under_way() ? UINT64_MAX : replica_.outflow.gate().covered());
   if (!may_replace_for_disk()) return;
   replica_.replaced_for_disk_at = replica_.clocks.now;
-  is_replacing_backup_ = !disks_.own_absence();
+  is_replacing_backup_ = !durability_.own_absence();
   if (is_replacing_backup_) return;
-  replica_.environment.log("This machine's disk doesn't count, so it makes way for the spare.");
+  replica_.environment.log(
+      "This machine's disk is slow or failing, so it makes way for the spare.");
   replica_.switchover.ask(replica_.clocks.now);
 }
 
 void Primary::send_clearance() {
-  const Clearance& clearance = disks_.clearance();
-  const bool is_needless = !sent_clearance_ && !disks_.holds_output();
-  if (is_needless || sent_clearance_ == clearance) return;
-  sent_clearance_ = clearance;
-  peer_->send(0, clearance);
-}
-
-// A replica that has been put out keeps its disk's place for as long as it keeps its own.
-void Primary::change_disks() {
-  const Record& record = session_.record();
-  const bool may_release =
-      record.backup || (!record.standby && !replica_.settings.pause_when_alone);
-  const bool may_swap = !founding_ && !session_.swapping() &&
-                        (may_release || record.disks.empty()) &&
-                        switchover_phase_ != SwitchoverPhase::kDemoted &&
-                        session_.trust() == ArbiterSession::Trust::kSound;
-  std::vector<Disk> wanted = disks_.wanted(record, replica_.clocks.now);
-  // A backup that is in trouble may be about to claim the service, and its disk with it.
-  if (wanted == record.disks || !may_swap ||
-      (record.backup && (peer_fault() || peer_->is_overdue())))
-    return disks_wanted_since_.reset();
-  // A swap that goes unanswered silences this replica. A silent arbiter does that to a lone one
-  // anyway, whose clients have no time for a slow one's answer.
-  if (!disks_wanted_since_) {
-    disks_wanted_since_ = replica_.clocks.now;
-    session_.touch_now();
-  }
-  if (session_.vouched_at() < *disks_wanted_since_ &&
-      (record.backup || replica_.clocks.now < *disks_wanted_since_ + kLoneSwapWaitsFor))
-    return;
-  std::vector<std::string> names;
-  names.reserve(wanted.size());
-  for (const Disk& disk : wanted) names.push_back(disk.machine);
-  replica_.environment.log(
-      names.empty() ? "This machine has no storage, so no disk counts from now on."
-                    : fmt::format("The disks that count are to be: {}.", fmt::join(names, ", ")));
-  Record next = record;
-  next.disks = std::move(wanted);
-  ++next.disks_changed;
-  session_.swap(std::move(next));
-  replica_.egress.set_lease(lease_until());
-  disks_wanted_since_.reset();
+  const Clearance& clearance = durability_.clearance();
+  if (std::exchange(sent_clearance_, clearance) != clearance) peer_->send(0, clearance);
 }
 
 // The spare's disk may be no better, so this is not tried often.
 bool Primary::may_replace_for_disk() const {
-  const bool one_is_struck = disks_obstacle() == Obstacle::kDiskStruck &&
-                             !(disks_.own_absence() && disks_.partners_absence()) &&
-                             session_.record().disks.size() == 1;
-  return (one_is_struck || disks_.needs_another_machine(session_.record())) && is_in_step() &&
+  return disks_obstacle() == Obstacle::kDiskStruck &&
+         !(durability_.own_absence() && durability_.partners_absence()) && is_in_step() &&
          peer_->last_ack().spare == Warmth::kWarm && !replica_.switchover.under_way() &&
          replica_.clocks.now > replica_.replaced_for_disk_at + tuning::kReplaceForDiskEvery;
 }
@@ -122,14 +78,13 @@ bool Primary::give(const wire::Order& order) {
 // Only a twin's agreement shows what the runtime can't see, so a lone replica logs nothing.
 void Primary::log_batch(const wire::Consumed& consumed) {
   const Record& record = session_.record();
-  const bool has_twin = replica_.outflow.discards() && batcher_.mirroring();
+  const bool has_twin = partner_releases() && batcher_.mirroring();
   const bool may_be_failing = consumed.handles_fault != 0 || consumed.setbacks != 0 ||
                               consumed.deadlocks != 0 || last_cut_.may_be_dying != 0;
   const bool is_known =
       consumed.repeats == wire::Repeats::kExactly || replica_.settings.logs_unread_code;
-  const bool is_logged = is_known && has_twin && record.backup && disks_.both_count() &&
-                         !may_be_failing && !deploy_.is_under_way() &&
-                         !miscompare_rate_.is_high(replica_.clocks.now);
+  const bool is_logged = is_known && has_twin && durability_.may_use_logs() && !may_be_failing &&
+                         !deploy_.is_under_way() && !miscompare_rate_.is_high(replica_.clocks.now);
   const BatchFacts facts{{consumed.batch, is_logged ? consumed.repeats : wire::Repeats::kNever},
                          guest_.draws()};
   input_log_.on_facts(facts);
@@ -142,36 +97,42 @@ void Primary::log_batch(const wire::Consumed& consumed) {
 
 // Or it will, once the checkpoints that have been cut are on the disks.
 bool Primary::output_leaves_by_log() const {
-  return disks_.logs_lead_on_from(last_cut_.batch, input_log_.needs_checkpoint_of());
+  return durability_.logs_lead_on_from(last_cut_.batch);
 }
 
-// When the disks next need a checkpoint.
+// When the disks, or a keeper, next need a checkpoint.
 Time Primary::next_save() const {
-  if (!disks_.holds_output()) return Time::max();
+  const Time again_at = last_cut_at_ + tuning::kSaveAgainAfter;
+  const bool has_taker =
+      replica_.settings.stores || durability_.keeper().is_on() || stage_ >= PartnerStage::kEnrolled;
+  if (!durability_.holds_output() || !has_taker) {
+    const bool is_wanted = durability_.anchor_is_old() || (save_is_requested_ && !has_cut());
+    return is_wanted ? again_at : Time::max();
+  }
+  const bool is_requested = save_is_requested_ || durability_.keeper().wants_checkpoint();
   const uint64_t needed = replica_.outflow.gate().covered();
   const Duration spacing = replica_.settings.checkpoint_spacing;
-  if (needed > last_cut_.batch && output_leaves_by_log() && !save_is_requested_)
+  if (needed > last_cut_.batch && output_leaves_by_log() && !is_requested)
     return last_cut_at_ + replica_.settings.save_beside_log_every;
-  if (needed > last_cut_.batch || save_is_requested_) {
+  if (needed > last_cut_.batch || is_requested) {
     // The checkpoints that queue behind a sync share the next, so a slow disk needs fewer.
-    const Duration gap =
-        std::min(spacing, std::max(tuning::kSaveSpacing, disk_wait() / tuning::kSavesInSlowSync));
+    const Duration gap = std::min(
+        spacing, std::max(tuning::kSaveSpacing, durability_.wait() / tuning::kSavesInSlowSync));
     // A guest that is behind needs most of its time. For a pair, the checkpointer sees to that.
     return last_cut_at_ + (has_cut() ? gap : std::max(gap, controller_.checkpoint_rest({})));
   }
   // A disk that was behind, or failing, has left checkpoints out.
-  const bool is_behind =
-      !disks_.have_saved(needed) || disks_.own_absence() || disks_.partners_absence();
+  const bool is_behind = durability_.safe_through() < needed || durability_.own_absence() ||
+                         durability_.partners_absence() || durability_.anchor_is_old();
   // Only a save shows that the guest outruns a joiner, and each must fit the link's queue.
   const bool resyncs = checkpointer_ && !has_cut() && !controller_.pushes_back();
-  return last_cut_at_ + (is_behind || resyncs ? tuning::kSaveAgainAfter : tuning::kIdleSaveEvery);
+  return is_behind || resyncs ? again_at : last_cut_at_ + tuning::kIdleSaveEvery;
 }
 
-// Until a joiner's first cut, checkpoints go to this machine's disk alone. A server that is still
-// filling its memory is spared the tracking, unless somebody waits.
-bool Primary::saves_alone() const {
-  return replica_.settings.stores && !has_cut() && started() && !keeps_way_back() &&
-         replica_.clocks.now >= may_save_at_ &&
+// A server that is still filling its memory is spared the tracking, unless somebody waits.
+bool Primary::makes_commits() const {
+  return (replica_.settings.stores || replica_.settings.mode != Mode::kSolo) && started() &&
+         !keeps_way_back() && replica_.clocks.now >= may_save_at_ &&
          (has_listened_ || has_dialled_ || !replica_.outflow.gate().empty() ||
           last_cut_.batch != 0);
 }
@@ -202,7 +163,7 @@ void Primary::cut_alone() {
 bool Primary::save_alone() {
   if (save_step_ != SaveStep::kParking || guest_.consumed() != last_cut_.batch) return false;
   save_step_ = SaveStep::kCapturing;
-  replica_.disk.describe(session_.record(), last_cut_, guest_);
+  replica_.disk.describe(session_.record().term(), last_cut_, guest_);
   replica_.environment.keep_saving_image();
   replica_.environment.save_image();
   return true;
@@ -234,7 +195,7 @@ void Primary::watch_for_death(const wire::Consumed& consumed) {
 void Primary::try_next_suspect() {
   CrashTrial& trial = replica_.crash_trial;
   const std::optional<uint64_t> awaited = trial.awaited_batch();
-  if (disks_.cleared_batch() < std::max(awaited.value_or(0), first_batch_)) return;
+  if (durability_.safe_through() < std::max(awaited.value_or(0), first_batch_)) return;
   if (awaited) trial.on_awaited_batch_saved();
   if (!takes_input() || !batcher_.empty()) return;
   const auto packets = trial.next_packets(guest_.last_fed() + 1);
@@ -282,36 +243,41 @@ void Primary::restart_saving() {
 }
 
 Obstacle Primary::disks_obstacle() const {
-  if (disks_.lacks_storage()) return Obstacle::kReplicaWithoutStorage;
   const std::optional<DiskHealth> absence =
-      std::max(disks_.own_absence(), disks_.partners_absence());
-  if (!absence || !disks_.holds_output()) return Obstacle::kNone;
+      std::max(durability_.own_absence(), durability_.partners_absence());
+  if (!absence)
+    return durability_.is_half_stored() ? Obstacle::kReplicaWithoutStorage : Obstacle::kNone;
   return absence == DiskHealth::kCatchingUp ? Obstacle::kDiskCatchingUp : Obstacle::kDiskStruck;
 }
 
 void Primary::describe_disks(Status& status) const {
   status.uses_input_log = output_leaves_by_log();
-  // The standby may yet take over with the state that it had, and a joiner with that of its cut.
-  const bool is_changing = is_pairing() || (has_cut() && !session_.record().backup);
-  status.has_unsaved_order = (is_changing ? 0 : disks_.cleared_batch()) < last_orders_batch_;
-  const bool has_none = replica_.settings.stores && session_.record().disks.empty();
-  if (!status.serving || (!has_none && disk_wait() < tuning::kNotServingOnceDisksTake)) return;
+  status.has_unsaved_order = durability_.safe_through() < last_orders_batch_;
+  status.keeper = durability_.keeper().name();
+  if (session_.record().backup && durability_.partners_absence())
+    std::erase(status.storage.disks_that_count, session_.record().backup->name);
+  const bool has_none = durability_.safe_through() == 0 && !session_.record().backup;
+  if (!status.serving || (!has_none && durability_.wait() < tuning::kNotServingOnceDisksTake))
+    return;
   status.serving = status.is_protected = false;
-  status.note = replica_.disk.saved().state == DiskHealth::kFailing
-                    ? "No answer can leave, since this machine's disk is failing and no other "
-                      "counts. Give it room, or start a machine whose disk is sound."
-                : !replica_.settings.stores && !session_.record().backup
-                    ? "No answer can leave, since this machine has no storage, and the disk that "
-                      "counts is gone. Start another machine."
-                : disks_.needs_another_machine(session_.record())
-                    ? "No answer can leave, since neither replica has storage, and the disk that "
-                      "counts is gone. Start its machine, or another that has storage. If that "
-                      "stays a spare, stop the backup."
-                : session_.record().disks.size() == 1 &&
-                        session_.silent_for() >= tuning::kNotServingOnceDisksTake
-                    ? "No answer can leave, since only one disk counts, and etcd is not confirming "
-                      "how far that has come."
-                    : "Waiting for a checkpoint to reach the disks.";
+  status.note = note_on_wait();
+}
+
+std::string Primary::note_on_wait() const {
+  const KeeperChoice& keeper = durability_.keeper();
+  if (replica_.disk.saved().state == DiskHealth::kFailing) {
+    return "No answer can leave, since this machine's disk is failing, and no two others stand in. "
+           "Give it room, or start a machine whose disk is sound.";
+  }
+  if (!keeper.status().trouble.empty()) {
+    return fmt::format("No answer can leave, since {} cannot keep the commits. {}", keeper.name(),
+                       keeper.status().trouble);
+  }
+  if (durability_.partners_absence() > DiskHealth::kLate && !keeper.stands_in()) {
+    return "No answer can leave, since the backup's disk is slow or failing, and the third seat is "
+           "away. Mend that disk, or start the third machine.";
+  }
+  return "Waiting for a checkpoint to reach two machines.";
 }
 
 }  // namespace abreast::replica

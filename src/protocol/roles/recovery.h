@@ -1,19 +1,13 @@
-// Brings a service back from a spare's disk, once no replica has its state in memory.
+// Brings a service back from what is stored, once no replica has its state in memory.
 //
-// Nothing has left that a disk in the record's list lacks, and the swap that claims the service
-// fails if the list has changed. So the claim is safe at any time, provided that the disk has lost
-// nothing and the arbiter forgotten nothing. All the asking and waiting here is for those two, and
-// to leave the service to a replica that lives. Any machine of the record may know better, so each
-// must be heard, however late. So may one member of the arbiter. In return a machine that can't
-// serve says so, whatever its disk does, and keeps nobody waiting.
-// journal/coming-back-from-a-disk.md
+// Two seats hold each commit that was cleared, so the later of any two seats' has all that clients
+// were told: see seats/voting.h. It is this machine's own log, a keeper's whole log, or either with
+// a keeper's tail. The machine that can offer the latest loads it, and then claims the service as
+// any replica does. One that can't serve offers nothing, and so keeps nobody waiting.
+// journal/coming-back-from-a-disk.md, journal/three-seats.md
 #pragma once
 
-#include <deque>
-#include <map>
-
 #include "protocol/membership/latest_state.h"
-#include "protocol/membership/member_poll.h"
 #include "protocol/roles/roll_forward.h"
 
 namespace abreast::replica {
@@ -22,7 +16,7 @@ class Recovery {
  public:
   enum class Step {
     kWatching,
-    kReady,  // the disk has the state, and nobody has a better claim
+    kReady,  // this machine can load the state, and nobody has a better claim
     kLoading,
     kReplaying,
     kCallingRoll,  // the loaded guest reports its connections, which a restart must reset
@@ -32,20 +26,23 @@ class Recovery {
     kFailed,  // and the guest is of no use
   };
 
-  explicit Recovery(Replica& replica) : replica_(replica) {}
+  // It `is_urgent` if this replica has just found its primary lost.
+  Recovery(Replica& replica, bool is_urgent) : replica_(replica), is_urgent_(is_urgent) {}
 
+  bool is_urgent() const { return is_urgent_; }
   Step step() const { return step_; }
-  bool is_under_way() const { return step_ > Step::kReady || keeps_loaded_guest_; }
-  // The record lists disks, and nobody is writing to it.
+  bool is_under_way() const { return step_ > Step::kReady; }
+  // Something may be stored, no replica is heard, and none is writing the record.
   bool service_is_down() const;
   // What it waits for, or why it has failed.
   const std::string& note() const { return note_; }
-  const ServiceDescription& service() const { return service_.value(); }  // from kReady on
+  const ServiceDescription& service() const { return source_.value().service.value(); }  // kReady
+  // The latest state that this machine could load is its own shadow's, with a keeper's tail.
+  bool needs_shadow() const;
 
-  // Takes each answer to a read of the record, which should ask for the notices if this says so.
-  bool wants_notices() const { return replica_.settings.stores && service_is_down(); }
-  void on_record(const Record& record, const ArbiterReply& reply, bool has_notices);
-  void on_testimony(const Testimony& testimony);
+  // Takes each of the arbiter's answers, after the seats have.
+  void on_reply(const ArbiterReply& reply);
+  void stand(Standing& standing) const;
   void testify(Testimony& testimony) const;
   void advance();
 
@@ -59,88 +56,76 @@ class Recovery {
   RollForward* replay() { return step_ == Step::kReplaying ? &*replay_ : nullptr; }
   void on_guest_output(const Output& output);
   void fail(const std::string& sentence);
-  // Says whether the reply was to the claim, or from a single member.
-  bool on_reply(const ArbiterReply& reply);
 
  private:
-  struct Witness {
-    Time heard_at = Time::min();
-    Testimony testimony;
+  // The latest state that this machine could load.
+  struct Source {
+    store::Position position;
+    std::optional<store::LoadPlan> plan;  // unless it is its own log, as that is
+    // These two once a keeper has been surveyed.
+    store::Mark mark;
+    std::optional<ServiceDescription> service;
   };
 
-  // One that has left its address beside the record.
-  struct IntroducedSpare {
-    std::string name;
-    bool stood_by_lately = false;  // when the record was last written
-    bool has_answered = false;
-    Time answers_by = Time::max();
-  };
-
-  void open_store(const Record& record);
-  bool knows_later_record() const { return latest_ && latest_->knows_later_record(); }
+  void follow_record();
   void watch();
   void look_at_disk();
   bool is_looking_at_disk() const;
   bool has_checkpoint() const;
+  store::Position logs_end() const;
+  std::vector<const Word*> keepers() const;
+  std::optional<store::LoadPlan> plan_for(const Word& keeper) const;
+  void choose_source();
+  void survey_source();
   StoredState stored_state() const;
+  bool is_revival() const { return replica::is_revival(stored_state(), record_.value()); }
   void watch_load();
   bool cannot_load() const;
-  void ask_witnesses();
-  std::map<std::string, std::string> others() const;  // their addresses, by their names
+  store::Position offer() const;
   std::string note_on(const std::string& flaw) const;
-  bool disk_is_ahead() const;
-  bool arbiter_is_behind() const;
-  bool is_revival() const;
-  bool has_waited_enough() const;
+  std::string why_no_checkpoint() const;
   std::optional<std::string> own_flaw() const;
   std::optional<std::string> reason_to_wait() const;
-  bool arbiter_lacks_last_moments() const;
-  bool pair_had_spare() const;
-  std::optional<std::string> reason_to_wait_for_bystanders() const;
+  std::optional<std::string> silent_holder() const;
+  std::optional<std::string> lack_of_second() const;
   Record claimed() const;
   bool is_restart_ordered() const;
   void claim();
-  void ask_anew();
-  bool lets_guest_be_kept(const Record& record) const;
+  void pursue_claim();
   void claim_or_restart();
   void call_roll();
   void watch_roll_call();
   void restart();
   void take_up_checkpoint();
-  void win(int64_t version);
+  void win();
 
   Replica& replica_;
+  const bool is_urgent_;
+  Seats& seats_ = replica_.seats;
   const Clocks& clocks_ = replica_.clocks;
   Step step_ = Step::kWatching;
   std::string note_;
 
-  std::optional<Record> record_;
-  int64_t version_ = 0;
-  Time written_at_{};                  // when that version was first seen
-  Time read_at_{};                     // and last
-  bool has_notices_ = false;           // since then
-  std::optional<LatestState> latest_;  // with all the evidence since then
-  Time later_since_{};
-  std::map<std::string, Witness> witnesses_;
-  std::map<std::string, std::string> new_names_;  // of those that answer at others' addresses
-  MemberPoll members_;
-  Time asked_at_ = Time::min();
-  std::map<std::string, IntroducedSpare> spares_;  // by their addresses
-  bool a_spare_remembers_ = false;                 // no later record, and has not lost its disk
+  std::optional<Record> record_;      // the seats', which the arbiter may lack
+  std::optional<std::string> shown_;  // by the arbiter
+  int64_t version_ = -1;
+  Time written_at_{};  // when those two were first seen
+  Time read_at_{};     // and last
 
-  std::optional<uint64_t> opened_lineage_;
   Time opened_at_{};  // by the awake clock
   std::optional<store::Found> found_;
-  std::optional<ServiceDescription> service_;
-  std::optional<RollForward> replay_;  // with a whole checkpoint
-  uint64_t logged_batch_ = 0;          // likewise: see StoredState
+  std::optional<ServiceDescription> own_service_;
+  std::optional<RollForward> replay_;  // with a whole checkpoint, and of the source once loading
+  uint64_t logged_batch_ = 0;          // the last in its own input log
+  std::optional<Source> source_;
+  std::optional<std::string> keepers_flaw_;
   std::optional<std::string> refusal_;
   uint64_t loaded_bytes_ = 0;
   Time load_moved_at_ = clocks_.awake;  // when those last changed, or nothing was to be loaded
-  std::deque<uint64_t> claims_;         // the IDs of those requests
-  Time roll_called_at_{};               // by the awake clock
+  std::optional<Record> won_;           // it has the promises for this one
+  Time asked_at_ = Time::min();
+  Time roll_called_at_{};  // by the awake clock
   std::vector<lockstep::Report> last_servers_resets_;
-  bool keeps_loaded_guest_ = false;  // since the arbiter forgot a claim
   bool is_restart_ = false;
   bool gives_up_restart_ = false;  // which uses up the order all the same
 };

@@ -17,10 +17,10 @@
 #include "protocol/link/messages.h"
 #include "protocol/link/miscompares.h"
 #include "protocol/link/status.h"
-#include "protocol/link/summoner.h"
 #include "protocol/link/switchover.h"
 #include "protocol/lockstep/comparator.h"
-#include "protocol/membership/canvass.h"
+#include "protocol/membership/testimony.h"
+#include "protocol/seats/arbiter_session.h"
 
 namespace abreast::replica {
 
@@ -58,20 +58,8 @@ struct Replica {
     has_warm_spare = false;
     spare_counted_at = Time::min();
   }
-  void note_failed_join(uint64_t epoch) {
-    join_failed_at = clocks.now;
-    join_failed_in_epoch = epoch;
-  }
-  // So this machine's link works, and another machine lives.
-  bool has_caller() const { return clocks.now < asked_at + tuning::kCallerCountsFor; }
-  // The record in which this replica has put its partner out. Output has `waited` that long.
-  Record eviction(const std::string& reason, Duration waited, bool partner_is_sick) const;
-  // The gate of rule 25, which each swap that takes a partner out of the record passes. It asserts
-  // that the partner has had its turn to pair. If not, that becomes or stays the standby.
-  void swap_partner_out(Record next);
-  // Of a record that has a standby: when the primary waits no longer even for a pair that may yet
-  // form. Where nobody may go alone there is no hurry, and so no overtime.
-  Time overtime_ends_at() const;
+  // The record in which this replica has put its partner out, to stand by.
+  Record eviction(const std::string& reason) const;
 
   Environment& environment;
   const Settings settings;
@@ -86,6 +74,7 @@ struct Replica {
   AnswerGuard answer_guard{clocks};
   Outflow outflow{health.path_probe};
   Pacer pacer{settings.drains_fast ? tuning::kFastPaceOverLoad : tuning::kPaceOverLoad};
+  Seats seats{environment, settings, clocks};
   uint64_t last_request_id = 0;
   Time primary_heard_at{};             // before the last takeover; in a switchover, its cut
   std::optional<uint64_t> join_epoch;  // see Node::join_only_in()
@@ -98,8 +87,7 @@ struct Replica {
   std::optional<InheritedLink> inherited_link;  // only while one role is replaced by the next
   bool hands_on_table = false;                  // likewise: `comparator` is of use to the next
   bool took_over_from_stuck_guest = false;      // likewise
-  bool guest_fared_worse = false;               // likewise, by the twin's AnswerGuard
-  bool was_left_out_on_trial = false;           // likewise
+  bool guest_is_at_rest = false;                // likewise, of a standby that is stale
   bool guest_has_never_run = false;             // likewise, of a joiner whose guest is sound
   InputQueue input_queue;
   uint64_t replayed_segments = 0;
@@ -108,11 +96,7 @@ struct Replica {
   Time other_spare_fed_at = Time::min();
   Time spare_counted_at = Time::min();
   bool has_warm_spare = false;  // when the partner was last heard
-  Summoner summoner{environment, clocks, last_request_id};
   Time join_failed_at = Time::min();
-  uint64_t join_failed_in_epoch = 0;
-  uint64_t gate_refused_in_epoch = 0;
-  Time asked_at = Time::min();                // for its testimony
   std::optional<RestartOrder> restart_order;  // the latest, which may be void
   bool leaving = false;                       // see Node::leave()
 
@@ -138,7 +122,6 @@ struct Replica {
   std::optional<uint64_t> restart_tried_in;
   std::optional<uint64_t> roll_called_in;  // once, or a state that can't answer would bar a restart
   Time replaced_for_disk_at = Time::min();
-  Canvass canvass{environment, settings, clocks, last_request_id, session};
 };
 
 enum class RoleName { kSpare, kStandby, kBackup, kPrimary };
@@ -186,6 +169,7 @@ class Role {
   virtual void on_testimony(const Testimony& /*testimony*/) {}
 
   virtual void testify(Testimony& /*own*/) const {}
+  virtual void stand(Standing& /*standing*/) const {}
 
   // Its state is about to be revived. False if it has none.
   virtual bool prepare_to_revive() { return false; }
@@ -216,10 +200,7 @@ class Role {
   std::optional<RoleName> successor() const { return successor_; }
 
   void end_for_restart() { become(RoleName::kSpare, "An operator restarts the server."); }
-  void yield_to_disk() {
-    become(RoleName::kSpare,
-           "The service has returned from the partner's disk, which had a later state.");
-  }
+  void end_as_stale() { become(RoleName::kSpare, "This replica's state is stale."); }
 
  protected:
   void become(RoleName role, const std::string& why) {

@@ -8,10 +8,8 @@ namespace abreast::replica {
 namespace {
 
 constexpr Duration kReadEvery = 100ms;
-// Clients wait while a primary pairs, and a warm spare is the last to hear that its source has
-// died.
+// A warm spare is the last to hear that its source has died.
 constexpr Duration kWarmSpareReadsEvery = 40ms;
-constexpr Duration kReadWhilePairingEvery = 15ms;
 constexpr Duration kCopyReadsEvery = 1s;  // its agent watches for places
 constexpr Duration kArbiterIsLostAfter = 3 * kCopyReadsEvery;
 // Living replicas keep writing their record.
@@ -20,11 +18,10 @@ constexpr Duration kLeastSilenceOfTheDead = 2s;
 constexpr Duration kWelcomeWithin = 4s;
 // A backup that refuses is feeding another spare, most likely for good.
 constexpr Duration kAskForFeedEvery = 1s;
+constexpr Duration kRefusalComesWithin = 100ms;
 constexpr Duration kAskAgainIfUnlike = 10s;
 // What is known of another spare's feed is believed for this long.
 constexpr Duration kOtherSpareIsWarmFor = 3s;
-// That spare reads the record a few times meanwhile, so if it has not joined by then, it won't.
-constexpr Duration kWarmSpareJoinsWithin = 500ms;
 // After a power cut, the other machine whose disk counted has read it, and has little to be sent.
 // A primary that has just come back may turn everyone away at first.
 constexpr Duration kOtherDiskJoinsWithin = 2s;
@@ -40,6 +37,7 @@ static void give_up_place(Replica& replica) {
   replica.environment.hang_up();
   replica.switchover.fail("this replica lost its place in the pair");
   replica.session.reset();
+  replica.seats.drop_claim();
   replica.guest.reset();
   replica.kept_guest.reset();
   replica.forget_spare();
@@ -53,7 +51,11 @@ static void give_up_place(Replica& replica) {
   replica.follower.forget();
 }
 
-Spare::Spare(Replica& replica) : Role(replica), first_request_id_(replica.last_request_id + 1) {
+Spare::Spare(Replica& replica)
+    : Role(replica),
+      is_standby_(std::exchange(replica.guest_is_at_rest, false)),
+      first_request_id_(replica.last_request_id + 1) {
+  if (is_standby_) return;
   give_up_place(replica);
   replica.self = {replica.settings.name, replica.settings.link_address,
                   random_number(replica.environment), replica.settings.host};
@@ -86,7 +88,6 @@ Time Spare::advance() {
   if (is_being_fed() && replica_.environment.certificate_has_expired())
     on_link_down("this machine's certificate has expired, and so it could not join");
   const Duration read_every = this->read_every();
-  summon_if_due();
   if (now >= read_at_ + read_every) read_record();
   if (is_fed_without_arbiter() && now >= next_question_) {
     next_question_ = now + kAskForFeedEvery;
@@ -99,6 +100,17 @@ Time Spare::advance() {
   return std::min(replica_.health.gateway_probe.probe(), now + kDefaultHeartbeat);
 }
 
+// Without storage, what another seat's tail builds on may be nowhere but in this process.
+bool Spare::may_end() const {
+  if (came_with_state_ || replica_.seats.is_relied_on()) return false;
+  if (replica_.settings.stores) return true;
+  return !recovery_.is_under_way() && !recovery_.needs_shadow() &&
+         std::ranges::none_of(replica_.seats.others(), [&](const OtherSeat& seat) {
+           return !seat.tail.is_empty() && !seat.tail.is_whole &&
+                  replica_.environment.shadow_fits(seat.tail) && !(record_ && record_->backup);
+         });
+}
+
 bool Spare::is_fed_without_arbiter() const {
   return is_being_fed() && replica_.clocks.awake > arbiter_heard_at_ + kArbiterIsLostAfter;
 }
@@ -106,7 +118,6 @@ bool Spare::is_fed_without_arbiter() const {
 // A spare learns of a place only from the arbiter. If its source hears that and it doesn't, the
 // pair must not count on it. Its copy stays, and the arbiter's next answer has it fed again.
 void Spare::on_testimony(const Testimony& testimony) {
-  recovery_.on_testimony(testimony);
   if (is_fed_without_arbiter() && testimony.witness == call_->source && testimony.is_protected)
     on_link_down("this machine can't reach etcd, and so could not join");
 }
@@ -114,15 +125,34 @@ void Spare::on_testimony(const Testimony& testimony) {
 void Spare::recover() {
   recovery_.advance();
   if (!recovery_.note().empty()) set_note(recovery_.note());
+  if (recovery_.step() == Recovery::Step::kWon) {
+    return become(RoleName::kPrimary, fmt::format("Serving from this machine's disk, in epoch {}.",
+                                                  replica_.session->record().epoch));
+  }
   if (recovery_.step() == Recovery::Step::kFailed)
     return become(RoleName::kSpare, "Starting another guest.");
-  if (recovery_.step() != Recovery::Step::kReady || !replica_.guest) return;
+  if (is_standby_ && !replica_.seats.primary_is_lost())
+    return become(RoleName::kStandby, "A primary is heard again.");
+  if (recovery_.step() == Recovery::Step::kReady && replica_.guest) load();
+}
+
+void Spare::load() {
   const ServiceDescription& service = recovery_.service();
-  if (guest_is_overwritten_)
-    return become(RoleName::kSpare, "Throwing away the copy, to load the service from the disk.");
-  // The next spare's guest is of that release from its start.
-  if (!takes_up_release(service.fingerprint, "") || guest_is_overwritten_) return;
-  if (starts_guest_like(service.fingerprint, replica_.settings.mode)) return;
+  const bool keeps_guest =
+      recovery_.needs_shadow() &&
+      replica_.environment.guest_release().can_stand_for(service.fingerprint.release);
+  if (keeps_guest && std::exchange(is_standby_, false)) {
+    give_up_place(replica_);
+    replica_.guest.emplace(replica_.environment, replica_.environment, replica_.secret,
+                           replica_.settings.max_connections);
+  }
+  if (!keeps_guest) {
+    if (guest_is_overwritten_ || is_standby_)
+      return become(RoleName::kSpare, "Throwing away the copy, to load the service from the disk.");
+    // The next spare's guest is of that release from its start.
+    if (!takes_up_release(service.fingerprint, "") || guest_is_overwritten_) return;
+    if (starts_guest_like(service.fingerprint, replica_.settings.mode)) return;
+  }
   if (auto obstacle = obstacle_to_twin(service.fingerprint, replica_.settings.mode))
     return recovery_.refuse(
         fmt::format("This machine cannot run what it has stored: {}.", *obstacle));
@@ -130,22 +160,9 @@ void Spare::recover() {
   recovery_.load();
 }
 
-Duration Spare::read_every() {
+Duration Spare::read_every() const {
   if (replica_.only_keeps_copy) return kCopyReadsEvery;
-  if (record_ && replica_.summoner.is_urgent(*record_)) return kReadWhilePairingEvery;
   return warmth() == Warmth::kWarm ? kWarmSpareReadsEvery : kReadEvery;
-}
-
-// A cold spare that the primary has turned away knows only that another was quicker.
-void Spare::summon_if_due() {
-  if (!record_ || !record_->standby ||
-      replica_.join_epoch.value_or(record_->epoch) != record_->epoch)
-    return;
-  if (turned_away_in_epoch_ == record_->epoch && copy_advanced_at_ == Time::min()) return;
-  if (defers_to_warm_spare() || record_->standby->member.shares_host_with(replica_.self)) return;
-  if (!replica_.summoner.advance(*record_, /*has_welcomed=*/false)) return;
-  replica_.summoner.dial(*record_);
-  call_ = Call{.heard_at = replica_.clocks.now, .epoch = record_->epoch, .summons = true};
 }
 
 void Spare::read_record() {
@@ -153,41 +170,24 @@ void Spare::read_record() {
   const uint64_t id = ++replica_.last_request_id;
   const std::optional<uint64_t> permit = replica_.environment.permit();
   if (std::exchange(permit_, permit) != permit) first_read_with_permit_ = id;
-  first_read_with_notices_ =
-      recovery_.wants_notices() ? std::min(first_read_with_notices_, id) : UINT64_MAX;
-  replica_.environment.ask_arbiter(
-      {.id = id, .wants_notices = permit || recovery_.wants_notices()});
+  replica_.environment.ask_arbiter({.id = id});
 }
 
 void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   if (reply.id < first_request_id_) return;
-  if (recovery_.on_reply(reply)) {
-    if (recovery_.step() != Recovery::Step::kWon) return;
-    return become(RoleName::kPrimary, fmt::format("Serving from this machine's disk, in epoch {}.",
-                                                  replica_.session->record().epoch));
-  }
   if (reply.outcome == ArbiterReply::Outcome::kUnknown) return set_note("The arbiter is silent.");
   arbiter_heard_at_ = replica_.clocks.awake;
-  const std::optional<Record> last = std::exchange(record_, decode_record(reply.text.value_or("")));
-  const std::optional<Record>& seen = replica_.canvass.latest_seen();
-  if (!record_ && seen && !seen->disks.empty()) {
-    return set_note(
-        "The arbiter no longer has the record of this pair: run `abreast restore-record` on its "
-        "primary. If no machine is one, start them all and run it on any: the disks have the "
-        "state.");
-  }
+  const std::optional<Record> found = decode_record(reply.text.value_or(""));
+  if (found) is_standby_ ? replica_.seats.learn(*found) : replica_.seats.follow(*found);
+  recovery_.on_reply(reply);
+  if (recovery_.step() >= Recovery::Step::kWon) return recover();
+  record_ = replica_.seats.record();
   if (!record_) {
     return set_note(
-        replica_.canvass.acquaintances().empty()
-            ? "The arbiter has no record of this pair: run `abreast restore-record` on its "
-              "primary, "
-              "if it has one, or `abreast create` for a new service."
-            : "The arbiter no longer has the record of this pair: run `abreast restore-record` on "
-              "its primary. If no machine is one, see the runbook.");
+        "The arbiter has no record of this pair. If it has a primary, that will put the record "
+        "back. For a new service, run `abreast create`.");
   }
-  replica_.canvass.meet(*record_, /*is_in_use=*/record_ == last && reply.version > version_);
-  recovery_.on_record(*record_, reply, reply.id >= first_read_with_notices_);
-  if (permit_ && reply.id >= first_read_with_permit_) forget_void_permit(*record_, reply);
+  if (permit_ && reply.id >= first_read_with_permit_) forget_void_permit(*record_);
   if (std::exchange(version_, reply.version) != reply.version) written_at_ = replica_.clocks.now;
   if (is_being_fed() && call_->source != record_->backup) hang_up();
   if (call_ && !call_->source && call_->epoch < record_->epoch) hang_up();
@@ -199,20 +199,30 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   if (recovery_.service_is_down() && record_->disks.size() > 1 &&
       record_->disk_of(replica_.settings.name) == nullptr && copy_advanced_at_ == Time::min())
     defers_to_disk_until_ = replica_.clocks.now + kOtherDiskJoinsWithin;
-  if (recovery_.service_is_down() || recovery_.is_under_way()) return;
+  if (recovery_.service_is_down() || recovery_.is_under_way() || is_standby_) return;
+  if (found != record_ && (!found || record_->epoch == 0)) {
+    return set_note(
+        "The arbiter no longer has the record of this pair. Its primary puts that back. If no "
+        "machine is one, see the runbook.");
+  }
   if (awaits_release()) return;
   if (replica_.guest && (!call_ || is_being_fed())) look_for_place(*record_, reply.version);
 }
 
-// A rollback of the arbiter could bring back the record that the permit was given for. If one has,
-// the replicas that came after that record have found it, and say so.
-void Spare::forget_void_permit(const Record& record, const ArbiterReply& reply) {
-  const auto is_of_later_history = [&](const std::string& text) {
-    const std::optional<Testimony> notice = decode_testimony(text);
-    return notice && notice->record && notice->found == record && !record.replaces(*notice->record);
-  };
-  const bool is_awaited = record.lineage == permit_ && record.epoch == 0 &&
-                          std::ranges::none_of(reply.notices, is_of_later_history);
+bool Spare::hears_other_history(const Record& record) const {
+  const Acquaintances& acquaintances = replica_.seats.acquaintances();
+  return std::ranges::any_of(acquaintances.all(), [&](const auto& each) {
+    const Word* word = acquaintances.heard(each.second);
+    return word != nullptr && word->stance.is_replica() &&
+           word->stance.record.lineage != record.lineage &&
+           !record.replaces({word->stance.record.lineage, word->stance.record.restoration});
+  });
+}
+
+// A rollback of the arbiter could bring back the record that the permit was given for.
+void Spare::forget_void_permit(const Record& record) {
+  const bool is_awaited =
+      record.lineage == permit_ && record.epoch == 0 && !hears_other_history(record);
   if (is_awaited || replica_.environment.permit() != permit_) return;
   replica_.environment.started_empty();
   replica_.environment.log("This machine is no longer to start the service empty: it has gone on.");
@@ -225,18 +235,18 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     start_empty(record, version);
   } else if (record.epoch == 0 && names_us) {
     set_note(
-        "This machine has no permit to start the service empty. If etcd has been rolled back, run "
-        "`abreast restore-record` on the primary. If no machine is one, `abreast create "
-        "--discard-state` gives a new permit.");
+        "This machine has no permit to start the service empty. If etcd has been rolled back, "
+        "start "
+        "the other machines. If none has the state, `abreast create --discard-state` gives a new "
+        "permit.");
   } else if (names_us && record.standby) {
-    set_note(fmt::format("Waiting for {} to take over.", record.standby->member.name));
+    set_note(fmt::format("Waiting for {} to take over.", record.standby->name));
   } else if (names_us && !record.backup && !record.disks.empty()) {
     set_note("This machine was the last primary. Waiting to see whether the service is down.");
   } else if (names_us && !record.backup) {
     set_note(
-        "The service's state was only on this machine, and is lost, unless etcd has been rolled "
-        "back: then run `abreast restore-record` on the primary. If no machine is one, `abreast "
-        "create --discard-state` starts it empty.");
+        "The service's state was only on this machine, and is lost, unless a machine that is "
+        "silent has it. If none has, `abreast create --discard-state` starts it empty.");
   } else if (record.epoch == 0) {
     set_note(fmt::format("Waiting for {} to start the service.", record.primary.name));
   } else if (record.backup) {
@@ -245,14 +255,12 @@ void Spare::look_for_place(const Record& record, int64_t version) {
     set_note(fmt::format("The primary is on this host too, {}.", replica_.self.host));
   } else if (replica_.join_epoch.value_or(record.epoch) != record.epoch) {
     note_ = "Waiting for a claim to the empty place.";
-  } else if (!record.standby && !replica_.health.triage.is_fit_to_join()) {
+  } else if (!replica_.health.triage.is_fit_to_join()) {
     set_note("Waiting to join, since this machine is losing frames or keeps standing still.");
-  } else if (!record.standby && replica_.clocks.now < defers_to_disk_until_) {
+  } else if (replica_.clocks.now < defers_to_disk_until_) {
     set_note("Waiting to join, since another machine has the state on its disk.");
   } else if (replica_.settings.mode != Mode::kSolo && !defers_to_warm_spare() &&
-             ((replica_.summoner.is_urgent(record) &&
-               replica_.join_failed_in_epoch != record.epoch) ||
-              replica_.clocks.now >= replica_.join_failed_at + tuning::kFailedJoinerDefersFor)) {
+             replica_.clocks.now >= replica_.join_failed_at + tuning::kFailedJoinerDefersFor) {
     dial(record.primary.address, std::nullopt);
   }
 }
@@ -292,7 +300,7 @@ bool Spare::defers_to_warm_spare() const {
   // It may be the warm one itself, and have been turned away by a backup that was about to leave.
   if (opened_at < copy_advanced_at_ + kOtherSpareIsWarmFor) return false;
   return opened_at < replica_.other_spare_fed_at + kOtherSpareIsWarmFor &&
-         replica_.clocks.now < opened_at + kWarmSpareJoinsWithin;
+         replica_.clocks.now < opened_at + tuning::kWarmSpareJoinsWithin;
 }
 
 void Spare::dial(const std::string& address, std::optional<Member> source) {
@@ -319,7 +327,7 @@ void Spare::start_empty(const Record& record, int64_t version) {
   environment.seed_guest();
   replica_.history.clear();
   replica_.service_clock.start(environment, replica_.clocks.now);
-  replica_.session.emplace(environment, environment, replica_.clocks, replica_.last_request_id,
+  replica_.session.emplace(environment, replica_.seats, replica_.clocks, replica_.last_request_id,
                            replica_.self, record, version);
   become(RoleName::kPrimary, "Starting the service empty, as the operator has allowed.");
 }
@@ -328,7 +336,6 @@ void Spare::on_link_up() {
   if (!call_) return;
   call_->heard_at = replica_.clocks.now;
   call_->stage = Call::Stage::kConnected;
-  if (call_->summons) replica_.summoner.summon();
 }
 
 void Spare::on_link_down(const std::string& reason) {
@@ -336,16 +343,10 @@ void Spare::on_link_down(const std::string& reason) {
   const std::optional<Call> call = call_;
   const Time now = replica_.clocks.now;
   hang_up();
-  if (call && call->summons) {
-    read_at_ = Time::min();
-    return;
-  }
-  if (call && !call->source && call->stage == Call::Stage::kConnected) {
-    turned_away_in_epoch_ = call->epoch;
-    // One that is turned away hears so at once. This one has held the primary's link.
-    if (now > call->heard_at + tuning::kWinnerWelcomesWithin / 2)
-      replica_.note_failed_join(call->epoch);
-  }
+  // One that is turned away hears so at once. This one has held the primary's link.
+  if (call && !call->source && call->stage == Call::Stage::kConnected &&
+      now > call->heard_at + kRefusalComesWithin)
+    replica_.join_failed_at = now;
   if (!call || !call->source) return set_note(fmt::format("Cannot join the primary: {}.", reason));
   if (call->stage == Call::Stage::kFed) {
     replica_.environment.log(
@@ -461,14 +462,10 @@ bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
     return true;
   }
   replica_.other_spare_fed_at = Time::min();
-  // The primary was waiting for a warm spare, and this cold one has been quicker.
-  const std::optional<StandbyPlace>& place = welcome.record.standby;
-  if (place && place->attempt == 1 && place->window_ms > 0 && copy_advanced_at_ == Time::min())
-    replica_.count_on_spare();
   replica_.secret = welcome.secret;
   replica_.history = welcome.history;
   replica_.meet_partner(welcome.terms);
-  replica_.session.emplace(environment, environment, replica_.clocks, replica_.last_request_id,
+  replica_.session.emplace(environment, replica_.seats, replica_.clocks, replica_.last_request_id,
                            replica_.self, welcome.record, welcome.version);
   become(RoleName::kBackup, fmt::format("Joining {} in epoch {}.", primary, epoch));
   return true;
@@ -488,7 +485,6 @@ bool Spare::on_feed_offer(const FeedOffer& offer, uint64_t epoch) {
   unlike_pair_.reset();
   guest_is_overwritten_ = true;
   replica_.other_spare_fed_at = Time::min();
-  replica_.canvass.note_feed();
   call_->stage = Call::Stage::kFed;
   call_->heard_at = replica_.clocks.now;
   replica_.environment.log(fmt::format("Being fed by {}.", source));

@@ -11,13 +11,16 @@ namespace abreast::replica {
 
 class Spare : public Role {
  public:
-  // Throws away whatever the replica had, and starts a new guest.
+  // Throws away whatever the replica had, and starts a new guest. But a stale standby whose guest
+  // is at rest keeps all until it can load a later state, and stands by again if its primary is
+  // back.
   explicit Spare(Replica& replica);
 
   Time advance() override;
   // It drops those that it wants. A client whose repeat is dropped waits as long again.
   bool wants_packets() override {
-    return !replica_.crash_trial.expects_return() || !replica_.input_queue.has_room();
+    return !(replica_.crash_trial.expects_return() || recovery_.is_urgent()) ||
+           !replica_.input_queue.has_room();
   }
   bool awaits_probes() const override { return true; }
   void on_guest_output(const Output& output) override { recovery_.on_guest_output(output); }
@@ -33,9 +36,10 @@ class Spare : public Role {
   void on_arbiter_reply(const ArbiterReply& reply) override;
   void on_testimony(const Testimony& testimony) override;
   void testify(Testimony& own) const override { recovery_.testify(own); }
+  void stand(Standing& standing) const override { recovery_.stand(standing); }
   bool may_resume() const override;
   bool resume() override;
-  bool may_end() const override { return true; }
+  bool may_end() const override;
   void describe(Status& status) const override;
 
  private:
@@ -47,15 +51,14 @@ class Spare : public Role {
     Time heard_at;
     Stage stage = Stage::kDialling;
     uint64_t epoch = 0;
-    bool summons = false;          // it is to the standby
     uint64_t offered_release = 0;  // until that has been answered
   };
 
-  Duration read_every();
-  void summon_if_due();
+  Duration read_every() const;
   void read_record();
   bool is_fed_without_arbiter() const;
-  void forget_void_permit(const Record& record, const ArbiterReply& reply);
+  void forget_void_permit(const Record& record);
+  bool hears_other_history(const Record& record) const;
   void look_for_place(const Record& record, int64_t version);
   void look_for_feed(const Record& record);
   std::string note_on_pair(const Record& record) const;
@@ -73,10 +76,12 @@ class Spare : public Role {
   Warmth warmth() const;
   void start_empty(const Record& record, int64_t version);
   void recover();
+  void load();
   void set_note(const std::string& note);
 
-  Recovery recovery_{replica_};
-  uint64_t first_read_with_notices_ = UINT64_MAX;
+  bool is_standby_;
+  const bool came_with_state_ = is_standby_;
+  Recovery recovery_{replica_, is_standby_};
   std::optional<Record> record_;
   int64_t version_ = 0;
   Time written_at_{};  // when the version was first seen
@@ -89,7 +94,6 @@ class Spare : public Role {
   std::optional<uint64_t> permit_;
   uint64_t first_read_with_permit_ = 0;  // an earlier one may be older than the permit's record
   std::optional<Call> call_;
-  uint64_t turned_away_in_epoch_ = 0;
   Time next_feed_dial_{};
   std::optional<Time> place_open_since_;
   Time defers_to_disk_until_ = Time::min();

@@ -111,17 +111,13 @@ TEST_F(SwitchoverTest, BackupMayAskForItAndCanTakeOverAfterwards) {
 }
 
 TEST_F(SwitchoverTest, PrimaryThatDoubtsTheArbiterDoesNotSwitchOver) {
-  support::ScriptedArbiter snapshot = pair.arbiter;
-  pair.run(600ms);
   b().arbiter_cut = true;
   ASSERT_FALSE(a().node().request_switchover());
-  pair.arbiter = snapshot;
+  pair.arbiter = {};
   // A repairs the record, but never hears that it has.
   ASSERT_TRUE(pair.run_until([&] { return a().status().record_lost && !a().requests.empty(); }));
-  ASSERT_TRUE(pair.run_until([&] {
-    for (const auto& request : std::exchange(a().requests, {})) pair.arbiter.answer(request);
-    return pair.arbiter.record().restoration > 0;
-  }));
+  for (const auto& request : std::exchange(a().requests, {})) pair.arbiter.answer(request);
+  ASSERT_TRUE(pair.arbiter.text);
   a().arbiter_cut = true;
   b().arbiter_cut = false;
   pair.run(500ms);
@@ -158,7 +154,8 @@ TEST_F(SwitchoverTest, ExchangesThePlacesAsSoonAsTheLastCheckpointIsInstalled) {
   pair.run(20ms);
   EXPECT_EQ(pair.arbiter.record().epoch, 1U);
   b().install_held = false;
-  pair.run(5ms);
+  constexpr Duration kVoteAndBothPromisesTake = 6ms;  // in steps
+  pair.run(5ms + kVoteAndBothPromisesTake);
   EXPECT_EQ(a().status().role, "backup");
   EXPECT_EQ(ask("?"), "B");
   EXPECT_EQ(pair.arbiter.record().epoch, 2U);

@@ -367,7 +367,8 @@ bool Keeper::take_in_session(Session& session, Kind kind, Reader& body) {
 Buffer Keeper::sealed_entry(Bytes piece) const {
   if (writer_.value().segments_bytes() + piece.size() > setup_.room_bytes) {
     throw Error(
-        fmt::format("The keeper's log has filled its room of {} MiB.", setup_.room_bytes >> 20));
+        fmt::format("The keeper's log has filled its room of {} MiB. See storage.keeper_mib.",
+                    setup_.room_bytes >> 20));
   }
   Buffer entries;
   entries.reserve(piece.size() + kBlockBytes);

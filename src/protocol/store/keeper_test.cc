@@ -400,8 +400,10 @@ TEST_P(KeeperTest, AKeeperThatIsFullSaysSoAndKeepsWhatItHas) {
     run_for(1ms);
     ASSERT_LE(k.log_disk.used_bytes(), k.room_bytes + 4 * kBlockBytes);
   }
-  EXPECT_EQ(a->keeping->kept_status().trouble, "The keeper's log has filled its room of 1 MiB.");
-  EXPECT_EQ(k->keeping->keeper_status().trouble, "The keeper's log has filled its room of 1 MiB.");
+  EXPECT_EQ(a->keeping->kept_status().trouble,
+            "The keeper's log has filled its room of 1 MiB. See storage.keeper_mib.");
+  EXPECT_EQ(k->keeping->keeper_status().trouble,
+            "The keeper's log has filled its room of 1 MiB. See storage.keeper_mib.");
   a->keeping->stop_keeping();
   run_for(50ms);
   EXPECT_GE(holding_of(k).last(), a->keeping->kept_status().kept);

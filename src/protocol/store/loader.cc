@@ -16,14 +16,11 @@ constexpr size_t kPagesInStep = 2048;
 constexpr Duration kLookForAnswerEvery = 200us;
 constexpr Duration kKeeperAnswersWithin = 10s;
 
-Loader::Loader(Setup setup, Store& store, Journal& journal)
-    : ImageEndpoint(std::move(setup)), store_(&store), journal_(&journal) {}
-
 Loader::Loader(Setup setup, Journals& journals, std::optional<LoadPlan> plan)
     : ImageEndpoint(std::move(setup)),
       store_(journals.keeping().store()),
       journal_(journals.own()),
-      journals_(&journals),
+      journals_(journals),
       plan_(std::move(plan)) {
   // A whole log has no entries for its zeros, so it can follow no other.
   if (plan_ && plan_->holding.is_whole && plan_->tail_keeper)
@@ -93,17 +90,17 @@ void Loader::start() {
     store_->search(plan_->holding.reach);
     state_ = State::kSearching;
   } else {
-    keeper_ = &journals_->keeping().begin_reading(plan_->base_keeper, {true, plan_->holding.reach});
+    keeper_ = &journals_.keeping().begin_reading(plan_->base_keeper, {true, plan_->holding.reach});
     state_ = State::kAsking;
   }
-  if (journals_ != nullptr) journals_->forget_shadow();
+  journals_.forget_shadow();
   tracker_.leftovers().reset();
   tracker_.warm_copy().reset();
   tracker_.prepare_for_resync({}, false);
 }
 
 void Loader::go_back_in_shadow(const Reach& reach) {
-  const std::optional<Trail::Return> back = journals_->go_back(reach);
+  const std::optional<Trail::Return> back = journals_.go_back(reach);
   if (!back)
     throw Error("This machine's memory has no checkpoint that the keeper's changes lead on from.");
   checkpoint::ShadowLog& log = tracker_.shadow_log();
@@ -127,8 +124,8 @@ bool Loader::take_search() {
 void Loader::end_part() {
   if (!reads_tail_ && !base_is(Base::kOwnShadow)) base_ = log_.last_commit();
   if (!plan_ || !plan_->tail_keeper || std::exchange(reads_tail_, true)) return begin_install();
-  keeper_ = &journals_->keeping().begin_reading(*plan_->tail_keeper,
-                                                {.reach = Reach::only(plan_->holding.last())});
+  keeper_ = &journals_.keeping().begin_reading(*plan_->tail_keeper,
+                                               {.reach = Reach::only(plan_->holding.last())});
   state_ = State::kAsking;
 }
 
@@ -168,7 +165,7 @@ void Loader::note_changes(const std::vector<LinesOfPage>& changes) {
   std::optional<PageList>& leftovers = tracker_.leftovers();
   for (const auto [page, lines] : changes) {
     tracker_.shadow_log().note(page);
-    journals_->note(page, lines, {});
+    journals_.note(page, lines, {});
     if (leftovers && !tails_lines_.contains(page)) leftovers->push_back(page);
   }
 }
@@ -219,17 +216,13 @@ void Loader::end_install() {
   } else if (journal_ != nullptr && base_is(Base::kKeeper)) {
     journal_->keep_only(extents_);
   }
-  if (journals_ == nullptr) {
-    store_->keep_loaded_connections(log_.connections());
-  } else {
-    Journals::Loaded loaded{.commit = log_.last_commit(), .connections = log_.connections()};
-    if (plan_) {
-      loaded.keeper = plan_->tail_keeper.value_or(plan_->base_keeper);
-      loaded.description = kept_.found.description;
-    }
-    if (reads_tail_) loaded.anchor = {kept_.holding.reach, std::move(tails_lines_)};
-    journals_->on_loaded(std::move(loaded));
+  Journals::Loaded loaded{.commit = log_.last_commit(), .connections = log_.connections()};
+  if (plan_) {
+    loaded.keeper = plan_->tail_keeper.value_or(plan_->base_keeper);
+    loaded.description = kept_.found.description;
   }
+  if (reads_tail_) loaded.anchor = {kept_.holding.reach, std::move(tails_lines_)};
+  journals_.on_loaded(std::move(loaded));
   if (base_is(Base::kOwnShadow)) return undo_writes();
   state_ = State::kInstalled;
   tell(checkpoint::ImageEvent::kInstalled);

@@ -13,9 +13,8 @@ namespace abreast::store {
 
 class Loader final : public checkpoint::ImageEndpoint {
  public:
-  // `journal` must be new, and the tracker's. It and `store` must outlive the loader.
-  Loader(Setup setup, Store& store, Journal& journal);
-  // Likewise the tracker's `journals`. Without a plan it loads what the store has found.
+  // `journals` must be the tracker's, and outlive it. With no plan it loads what the store has
+  // found.
   Loader(Setup setup, Journals& journals, std::optional<LoadPlan> plan);
 
   Wait step(Time now) override;
@@ -56,7 +55,7 @@ class Loader final : public checkpoint::ImageEndpoint {
 
   Store* const store_;  // these two only with storage
   Journal* const journal_;
-  Journals* const journals_ = nullptr;
+  Journals& journals_;
   std::optional<LoadPlan> plan_;
   const checkpoint::Image image_ = tracker_.image();
   LogReader log_{image_.shadow, setup_.pool};

@@ -45,16 +45,6 @@ Status Store::status() const {
   return status_;
 }
 
-Connections Store::take_loaded_connections() {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(loaded_, {});
-}
-
-void Store::keep_loaded_connections(Connections connections) {
-  const std::lock_guard lock(mutex_);
-  loaded_ = std::move(connections);
-}
-
 std::vector<Place> Store::chain() const {
   const std::lock_guard lock(mutex_);
   return chain_;
@@ -105,11 +95,9 @@ Time Store::step(Time now) {
       sync();
       return now;
     }
+    follow_pin();
     std::optional<Job> job = take_job();
-    if (!job) {
-      follow_pin();
-      return retry_at_;
-    }
+    if (!job) return retry_at_;
     count_taken(*job);
     run(*job);
   } catch (const Error& error) {

@@ -30,8 +30,6 @@ class Store final : public JobQueue {
   Status status() const;
   // Rises whenever status() changes.
   uint64_t changes() const { return changes_; }
-  // Those of the checkpoint which a Loader has installed.
-  Connections take_loaded_connections();
 
   // For the image's thread.
 
@@ -45,7 +43,6 @@ class Store final : public JobQueue {
   SegmentReader read_segment(uint64_t number) const;
   // The checkpoint that was found has turned out to be unusable.
   void condemn(const Unusable& error);
-  void keep_loaded_connections(Connections connections);
 
   // For the disk's thread. It writes or syncs once, and says when to call again at the latest.
   Time step(Time now);
@@ -68,7 +65,6 @@ class Store final : public JobQueue {
   Status status_;
   std::vector<Place> chain_;
   std::optional<std::pair<Place, Found>> condemned_;  // a survey would take it for whole
-  Connections loaded_;
   uint64_t lineage_ = 0;
   size_t opens_queued_ = 0;
   std::optional<Survey> search_;

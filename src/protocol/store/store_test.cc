@@ -46,7 +46,6 @@ struct State {
 struct Machine {
   explicit Machine(MemoryDisk& disk, const Key& key = kKey, uint64_t lineage = kLineage)
       : store(disk, key, kSmall) {
-    guest.set_sink(&journal);
     store.open(lineage);
     store.insist(true);
     drain();
@@ -54,14 +53,14 @@ struct Machine {
 
   Found found() const { return store.status().found.value_or(Found{}); }
   void drain() {
-    while (store.step(now) <= now) {
-    }
+    while (store.step(now) <= now) store.pin_cleared(store.status().saved);
   }
   // Does one thing.
   void step() {
     now += 100us;
     if (sender) sender->step(now);
     store.step(now);
+    store.pin_cleared(store.status().saved);
   }
   void serve_alone() { serve(no_link); }
   void serve(checkpoint::ImageLink& link) {
@@ -96,22 +95,26 @@ struct Machine {
   State save(uint64_t batch) {
     State state = capture(batch);
     while (store.status().saved_ticket != batch) step();
+    store.step(now);  // it hears that the checkpoint has been cleared
     return state;
   }
   std::optional<State> load() {
     guest.write(5000, Buffer(9000, 0xee));  // a new guest has pages of its own
-    Loader loader({guest, no_link, WorkerPool::alone(), 1}, store, journal);
+    Loader loader({guest, no_link, WorkerPool::alone(), 1}, journals, std::nullopt);
     while (loader.step(now).until <= now) {
     }
     loader.hand_over();
     if (loader.take_news().value().failure) return std::nullopt;
-    table = store.take_loaded_connections().table;
+    table = keeping.take_loaded_connections().table;
     return State{guest.live, table};
   }
 
   Store store;
   checkpoint::TestImage guest{kPages};
-  Journal journal{store, guest.image().shadow};
+  MemoryDisk unused;
+  Keeping keeping{{.promise_disk = unused, .log_disk = unused, .store = &store}};
+  Journals journals{keeping, guest};
+  Journal& journal = *journals.own();
   checkpoint::NoLink no_link;
   std::optional<ImageSender> sender;
   Table table;

@@ -1,0 +1,81 @@
+# Three seats decide who may begin an epoch
+
+## The problem
+
+etcd was the only judge of the latest epoch. When it came back empty or old, a stale replica could
+win a swap. Three rounds of heuristics doubted it: asking each member what it recalled, watching their
+processes, tallies beside the record, notices, a look at etcd's log. That was about 2,100 lines, and
+outside testing still had four ways through (bugs 83, 960, 1170 and most of 29). The same doubt caused
+outages that took an operator (378, 1021, 1104 and 1140). And once a keeper holds commits, somebody must
+fence it, which etcd can't.
+
+## The design
+
+The record names three seats. An epoch takes the synced promises of two, and a state that is no older
+than what either holds. etcd still orders the claims and gives the lease, but nothing rests on its memory.
+`src/protocol/seats` has the rules as functions of one view (`voting.h`, `seating.h`), and `spec/seats.pml`
+the model.
+
+| choice | what else was weighed | why |
+|---|---|---|
+| One message, the *word*, repeated each 20 ms and at each change | Requests and replies for votes, consent and leases | Nothing needs a retry, an ID or an order. A vote is a word that shows the promise, and the tail that this has fenced |
+| The claimant promises last | Both promises at once, which saves one sync in a takeover | A claim that finds no vote then fences nobody. A loser may try whenever it likes, and still keep commits |
+| A newcomer takes a *floor* with its seat | The study's first commit | A first commit needs an anchor, a tail and the primary's help, even in a healthy pair and at the founding. What it prevents is that an empty seat elects a stale one, and the position of the last cleared commit does that too |
+| A word counts only if it echoes a newer one | Plain heartbeats | The third seat then never votes for a replica that can't hear it, with no rule of its own |
+| A round that rises only with an echo shows a process that was put back with its memory | The tallies in etcd; a plain counter | A counter catches up by itself while the connections are dialled again. This can't |
+| Two seats put a lost record back by themselves | `restore-record` | The command only repeated what the pair could prove. `restoration` now counts revivals alone |
+| A replica votes only if the third seat can't, or hasn't within 150 ms | Always at once | Otherwise the replica that can't reach the third seat may win |
+
+The floor also replaces the notices of how far each disk had come: the third seat syncs it once a second.
+
+## What the first drafts had wrong
+
+The model found the first five, and the simulator and the real programs the rest.
+
+- A restarted seat that had heard only the primary went on backing the same epoch. It may have forgotten a
+  vote whose swap is still on its way. Now it only votes (`Memory::kCold`), and the primary begins a new epoch.
+- Nothing named the keeper, so a cold start could do without the one seat that showed a disk to be old.
+  Hence `Seat::keeps`.
+- That was at first demanded only of a recovery, and not of each voter.
+- A primary that has just won has cleared nothing, so its floor lags. A newcomer then takes the other seat's
+  last commit too.
+- What a seat's predecessor had confirmed was still counted.
+- `keeps` went by whether the seat was in step with the record, which each swap ends for a round trip. One seed
+  wrote the record 2,964 times.
+- A revival promised its restoration. When it came to nothing, that seat could never vote again (seed 96).
+- A lone primary's backing lasted 750 ms, and a rival was helped after 200. No answer was wrong, but two machines
+  spoke (seed 427). Now 400 and 440.
+- With only two seats, one of them wiped, the other waited for a vote that could never come (seed 26).
+- The floor covered only checkpoints, so an input log that was put back went unseen. The backup now raises it by what
+  both logs have let leave. A replay stops at the last batch that told a client anything, which left two seeds of
+  500 below that floor for ever, so a disk is judged by the end of its log.
+- Two restarted seats went on without the third, once they had heard the record's holders. On the real programs, one
+  disk and etcd put back together then served an old state, where the last release had waited (bugs 960 and 1170).
+  Now they wait for the third, or for `restore-record --without-silent`.
+
+## Where it goes beyond the rule of two
+
+If both other machines are *heard* to have lost their seats, a living replica goes on without a vote, and seats
+them anew. Without storage that is any two restarts. etcd's record is then the only guard, so it is not written
+over an etcd that is behind.
+
+## Limits
+
+- A seat's disk and etcd go back together beside a stale replica that has lived on, while the only machine that knows
+  better is silent.
+- A machine is put back with its memory, and hears none of those who heard it last.
+- A seat that is listed and not yet taken is lost by a restart. If a second disk is wiped within those
+  milliseconds, the service needs an operator (seed 481).
+
+## What is left
+
+- **`abreast save` can save an old state, which the last release refused.** After `abreast stop` no machine runs to give the floor, so a store that
+  was put back passes (`test_nor_is_one_that_has_been_put_back_to_an_older_copy`, red). The stop's confirmation in etcd could carry it.
+- The third seat syncs its floor once a second. One disk wiped and the other put back by less than that is not seen,
+  where the notices in etcd lagged by 250 ms.
+- After a clean stop, a start without the third seat waits for it or for an operator. The last release did not (bug 997).
+- A backup whose disk has long hung keeps a recovery waiting for up to 20 s (`DeadDisks.test_nor_one_that_hangs`, red).
+- `src/io/etcd` still has `EtcdLog`, inspections, pings, tallies and side keys, which no replica asks for any more.
+  `KeptRecord` stays: without storage it is all that a restarted machine remembers.
+- The simulator has no fault that puts a machine back with its memory, and no record without seats.
+- Two wiped seats beside one that has only its disk or its tail need `--revive`, though that may have everything.

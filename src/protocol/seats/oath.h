@@ -1,0 +1,23 @@
+// What a seat keeps on its disk, or without storage in its process. A machine that has none has no
+// seat, and its keeper takes no commit.
+#pragma once
+
+#include "protocol/seats/word.h"
+
+namespace abreast::replica {
+
+struct Oath {
+  // Commits of any earlier epoch are refused.
+  store::Term term() const;
+  bool operator==(const Oath&) const = default;
+
+  uint64_t seat_id = 0;
+  Ballot promised;
+  Record record;
+  store::Position floor;  // see Stock
+};
+
+std::string encode_oath(const Oath& oath);
+std::optional<Oath> decode_oath(std::string_view text);
+
+}  // namespace abreast::replica

@@ -1,0 +1,152 @@
+#include "protocol/seats/seating.h"
+
+#include <tuple>
+
+namespace abreast::replica {
+namespace {
+
+constexpr Duration kSeatIsGivenAwayAfter = 5s;
+
+bool consents(const Word* word) {
+  return word != nullptr && word->stance.backs_record() &&
+         word->stance.synced_record == word->stance.record;
+}
+
+bool is_backup(const Record& record, const std::string& name) {
+  return record.backup && record.backup->name == name;
+}
+
+// Or a joiner that has caught up.
+bool is_twin(const Table& table, const Word& word) {
+  return word.stance.place >= Place::kJoiner && word.stock.guest.epoch == table.record.epoch;
+}
+
+Duration silence_of(const Table& table, const Seat& seat) {
+  const Acquaintance* one = table.acquaintances.with_id(seat.id);
+  if (one == nullptr) one = table.acquaintances.at(seat.address);
+  return one != nullptr ? table.acquaintances.silence_of(*one) : Duration::max();
+}
+
+// The higher, the less it is missed.
+auto dispensability(const Table& table, const Seat& seat) {
+  const Word* word = table.sitting_in(seat);
+  return std::tuple(word == nullptr, word == nullptr ? silence_of(table, seat) : Duration{},
+                    word != nullptr && word->stance.runs_guest != 0);
+}
+
+// An index into the record's seats, or their count for a new one. A loser keeps its seat until
+// another machine is whole, since a tail may need its state.
+std::optional<size_t> place_for(const Table& table, const Word& newcomer) {
+  const std::vector<Seat>& seats = table.record.seats;
+  std::optional<size_t> least_missed;
+  for (size_t index = 0; index < seats.size(); ++index) {
+    const Seat& seat = seats[index];
+    if (seat.name == newcomer.name || seat.address == newcomer.address) {
+      const bool is_taken =
+          table.is_own(seat) || table.in_step(table.acquaintances.with_id(seat.id));
+      return is_taken ? std::nullopt : std::optional(index);
+    }
+    if (!table.is_own(seat) && !is_backup(table.record, seat.name) &&
+        (!least_missed ||
+         dispensability(table, seat) > dispensability(table, seats[*least_missed])))
+      least_missed = index;
+  }
+  if (seats.size() < kSeats) return seats.size();
+  if (!least_missed) return std::nullopt;
+  const bool has_claim =
+      is_twin(table, newcomer) ||
+      (table.record.backup && silence_of(table, seats[*least_missed]) > kSeatIsGivenAwayAfter);
+  return has_claim ? least_missed : std::nullopt;
+}
+
+// Of all but this machine's own, and the one that changes hands.
+bool others_consent(const Table& table, const Seat& changed) {
+  return std::ranges::all_of(table.record.seats, [&](const Seat& seat) {
+    return &seat == &changed || table.is_own(seat) || consents(table.sitting_in(seat)) ||
+           table.is_vacant(seat);
+  });
+}
+
+std::optional<std::vector<Seat>> with_newcomer(const Table& table, const Word& word) {
+  if (word.stance.seat_id == 0 || table.lists(word.stance.seat_id) || word.stance.can_write == 0)
+    return std::nullopt;
+  const std::optional<size_t> place = place_for(table, word);
+  if (!place) return std::nullopt;
+  std::vector<Seat> seats = table.record.seats;
+  const bool is_full = seats.size() == kSeats;
+  if (is_full && !others_consent(table, table.record.seats[*place])) return std::nullopt;
+  seats.resize(std::max(seats.size(), *place + 1));
+  seats[*place] = {word.name, word.address, word.stance.seat_id, is_full};
+  return seats;
+}
+
+// A tail that ends later has all that an earlier one has. One that is silent beside a pair which
+// has overtaken it must not hold up a cold start.
+bool keeps(const Table& table, const Seat& seat) {
+  const auto end_of = [&](const Seat& some) {
+    const Acquaintance* one = table.acquaintances.with_id(some.id);
+    const store::Position end = one != nullptr ? one->word->stock.tail.last() : store::Position{};
+    return end.restoration == table.record.restoration ? end : store::Position{};
+  };
+  const store::Position end = end_of(seat);
+  const auto ends_later = [&](const Seat& other) {
+    return end_of(other) > end && end_of(other).epoch == table.record.epoch;
+  };
+  if (table.is_own(seat) || std::ranges::any_of(table.record.seats, ends_later)) return false;
+  if (!table.record.backup) return seat.keeps || end.epoch == table.record.epoch;
+  const Acquaintance* one = table.acquaintances.with_id(seat.id);
+  if (one == nullptr || table.acquaintances.heard(*one) == nullptr)
+    return seat.keeps && !table.pair_holds(end);
+  return end != store::Position{};
+}
+
+std::optional<std::vector<Seat>> brought_up_to_date(const Table& table) {
+  std::vector<Seat> seats = table.record.seats;
+  for (Seat& seat : seats) {
+    const Word* word = table.is_own(seat) ? &table.own : table.sitting_in(seat);
+    if (word != nullptr) seat.address = word->address;
+    seat.keeps = keeps(table, seat);
+  }
+  return seats == table.record.seats ? std::nullopt : std::optional(std::move(seats));
+}
+
+}  // namespace
+
+std::optional<std::vector<Seat>> wanted_seats(const Table& table) {
+  if (table.own.stance.place != Place::kPrimary || !consents(&table.own)) return std::nullopt;
+  std::optional<std::vector<Seat>> wanted;
+  for (const auto& [address, each] : table.acquaintances.all()) {
+    const Word* word = table.in_step(&each);
+    if (word == nullptr || (wanted && !is_twin(table, *word))) continue;
+    if (auto seats = with_newcomer(table, *word)) wanted = std::move(seats);
+  }
+  return wanted ? wanted : brought_up_to_date(table);
+}
+
+// While there were only two seats, each epoch took the primary's, and so its consent is enough.
+std::optional<store::Position> floor_for_newcomer(const Table& table) {
+  const std::vector<Seat>& seats = table.record.seats;
+  const auto own = std::ranges::find(seats, table.own.stance.seat_id, &Seat::id);
+  if (own == seats.end()) return std::nullopt;
+  const Word* primary = table.holder_of(Place::kPrimary);
+  store::Position floor = table.own.stock.floor;
+  const store::Position epoch_began{table.record.restoration, table.record.epoch, 0};
+  bool has_consent = false;
+  for (const Seat& seat : seats) {
+    if (&seat == &*own) continue;
+    const Word* word = table.sitting_in(seat);
+    const bool is_excused = table.is_vacant(seat) && primary != nullptr;
+    const bool is_needed = seat.name == table.record.primary.name || own->is_successor;
+    if (!consents(word)) {
+      if (is_needed && !is_excused) return std::nullopt;
+      continue;
+    }
+    has_consent = true;
+    // Only a living primary that has cleared a commit itself knows what was cleared last.
+    const bool floor_is_current = primary != nullptr && primary->stock.floor >= epoch_began;
+    if (!floor_is_current && word != primary) floor = std::max(floor, word->stock.last_commit());
+  }
+  return has_consent ? std::optional(floor) : std::nullopt;
+}
+
+}  // namespace abreast::replica

@@ -1,0 +1,49 @@
+#include "protocol/seats/table.h"
+
+namespace abreast::replica {
+
+bool Table::lists(uint64_t seat_id) const {
+  return std::ranges::count(record.seats, seat_id, &Seat::id) != 0;
+}
+
+const Word* Table::in_step(const Acquaintance* one) const {
+  const Word* word = one != nullptr ? acquaintances.heard(*one) : nullptr;
+  return word != nullptr && word->stance.record == Stamp::of(record) ? word : nullptr;
+}
+
+const Word* Table::sitting_in(const Seat& seat) const {
+  const Word* word = in_step(acquaintances.with_id(seat.id));
+  return word != nullptr && word->stance.is_seated != 0 ? word : nullptr;
+}
+
+bool Table::is_vacant(const Seat& seat) const {
+  const Word* word = in_step(acquaintances.at(seat.address));
+  return word != nullptr && word->stance.seat_id != 0 && !lists(word->stance.seat_id) &&
+         in_step(acquaintances.with_id(seat.id)) == nullptr;
+}
+
+bool Table::all_others_are_vacant() const {
+  return std::ranges::all_of(record.seats,
+                             [&](const Seat& seat) { return is_own(seat) || is_vacant(seat); });
+}
+
+// Without storage a backup's guest is its whole copy.
+bool Table::pair_holds(const store::Position& commit) const {
+  const auto holds = [&](const Word* word) {
+    return word != nullptr && (word->stance.stores == 0 || word->stock.log >= commit);
+  };
+  return holds(holder_of(Place::kPrimary)) && holds(holder_of(Place::kBackup));
+}
+
+const Word* Table::holder_of(Place place) const {
+  if (own.stance.place == place) return &own;
+  for (const auto& [address, each] : acquaintances.all()) {
+    const Word* word = acquaintances.heard(each);
+    if (word != nullptr && word->stance.place == place &&
+        word->stance.record.shares_epoch_with(own.stance.record))
+      return word;
+  }
+  return nullptr;
+}
+
+}  // namespace abreast::replica

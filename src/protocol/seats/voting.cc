@@ -1,0 +1,147 @@
+#include "protocol/seats/voting.h"
+
+#include <tuple>
+
+namespace abreast::replica {
+namespace {
+
+// A replica is a party to the dispute, so it leaves the choice to the third seat for this long.
+constexpr Duration kThirdChoosesWithin = 150ms;
+
+bool is_safe(const Table& table, const Stance& theirs) {
+  const Stance& ours = table.own.stance;
+  return may_elect_together(ours, theirs) && table.lists(theirs.seat_id) &&
+         theirs.claim.restoration == table.record.restoration &&
+         theirs.claim.term() > ours.promised.term() &&
+         theirs.claim.epoch >= first_free_epoch(table, theirs.claim.claimant) &&
+         theirs.claimed_state >= std::max(table.own.stock.furthest(), table.floor()) &&
+         // Its disk's word would clear that primary's commits after the vote.
+         (ours.place != Place::kJoiner || theirs.place == Place::kPrimary) &&
+         (ours.is_undecided == 0 || theirs.is_replica());
+}
+
+bool rival_has_turn(const Table& table, const Word& claimant, Duration promise_age) {
+  const Stance& ours = table.own.stance;
+  if (ours.claim_has_vote != 0) return true;
+  if (!ours.promised.is_beyond(ours.record) || promise_age >= kClaimantsTurn) return false;
+  return std::ranges::any_of(table.acquaintances.all(), [&](const auto& each) {
+    const Word* word = table.acquaintances.heard(each.second);
+    return word != nullptr && word != &claimant && word->stance.claim == ours.promised;
+  });
+}
+
+bool third_could_choose(const Table& table, const Word& claimant) {
+  return std::ranges::any_of(table.record.seats, [&](const Seat& seat) {
+    const Word* word = table.sitting_in(seat);
+    return word != nullptr && word != &claimant && word->stance.may_vote() &&
+           word->stance.claim.claimant == 0 && !word->stance.is_replica();
+  });
+}
+
+bool outranks(const Word& one, const Word& other) {
+  return std::tie(one.stance.place, one.stance.claimed_state, other.name) >
+         std::tie(other.stance.place, other.stance.claimed_state, one.name);
+}
+
+}  // namespace
+
+bool may_elect_together(const Stance& one, const Stance& other) {
+  const auto knows = [](const Stance& seat) {
+    return seat.memory == Memory::kSure || seat.is_replica();
+  };
+  return one.may_vote() && other.may_vote() && (knows(one) || knows(other));
+}
+
+Memory memory_by_hearing(const Table& table) {
+  const Record& record = table.record;
+  const auto has_heard = [&](const std::string& name) {
+    return name == table.own.name || table.acquaintances.named(name) != nullptr;
+  };
+  if (std::ranges::all_of(record.seats, has_heard, &Seat::name) && has_heard(record.primary.name))
+    return Memory::kSure;
+  // A primary that has lived on knows all that its keeper could tell.
+  const Acquaintance* primary = table.acquaintances.named(record.primary.name);
+  const bool has_lived_on = primary != nullptr && primary->word->stance.place == Place::kPrimary;
+  const bool has_heard_holders = has_heard(record.primary.name) &&
+                                 (!record.backup || has_heard(record.backup->name)) &&
+                                 std::ranges::all_of(record.seats, [&](const Seat& seat) {
+                                   return !seat.keeps || has_lived_on || has_heard(seat.name);
+                                 });
+  return has_heard_holders ? Memory::kCold : Memory::kInDoubt;
+}
+
+uint64_t first_free_epoch(const Table& table, uint64_t claimant) {
+  uint64_t first = table.record.epoch + 1;
+  const auto pass = [&](const Stance& stance) {
+    if (stance.record.lineage != table.record.lineage ||
+        stance.promised.restoration != table.record.restoration)
+      return;
+    first = std::max(first, stance.promised.epoch + (stance.promised.claimant == claimant ? 0 : 1));
+  };
+  pass(table.own.stance);
+  for (const auto& [address, each] : table.acquaintances.all()) {
+    if (each.word) pass(each.word->stance);
+  }
+  return first;
+}
+
+bool may_vote_for(const Table& table, const Acquaintance& claimant, Duration claim_age,
+                  Duration promise_age) {
+  const Word* word = table.in_step(&claimant);
+  if (word == nullptr || word->stance.claim.claimant == 0 || !is_safe(table, word->stance))
+    return false;
+  if (!word->stance.is_replica() && !primary_is_lost(table)) return false;
+  if (rival_has_turn(table, *word, promise_age)) return false;
+  const Stance& ours = table.own.stance;
+  const bool is_claiming = ours.claim.claimant != 0;
+  if ((ours.is_replica() || is_claiming) && claim_age < kThirdChoosesWithin &&
+      third_could_choose(table, *word))
+    return false;
+  return !is_claiming || outranks(*word, table.own);
+}
+
+// A record with no seats is a new service's, an operator's, or of a release that had none. Vacant
+// seats have lost whatever they held. This machine has all of that if it is a living replica, or if
+// there was no third seat to clear a commit without it.
+bool needs_vote(const Table& table) {
+  const size_t seats = table.record.seats.size();
+  const bool has_all = table.own.stance.is_replica() || seats < kSeats;
+  return seats > 0 && !(has_all && table.own.stance.may_vote() && table.all_others_are_vacant());
+}
+
+const Word* find_voter(const Table& table) {
+  const Stance& ours = table.own.stance;
+  for (const Seat& seat : table.record.seats) {
+    const Word* voter = table.sitting_in(seat);
+    if (voter != nullptr && voter->stance.may_vote() &&
+        voter->stance.synced_promise == ours.claim && voter->stance.promised == ours.claim &&
+        voter->stock.furthest() <= ours.claimed_state)
+      return voter;
+  }
+  return nullptr;
+}
+
+// The primary's own commits show nothing, since it may never have cleared them.
+bool is_proven_stale(const Table& table) {
+  const store::Position& state = table.own.stance.claimed_state;
+  if (std::max(table.own.stock.last_commit(), table.floor()) > state) return true;
+  return !table.own.stance.is_replica() &&
+         std::ranges::any_of(table.record.seats, [&](const Seat& seat) {
+           const Word* word = table.sitting_in(seat);
+           return word != nullptr && word->stock.tail.last() > state;
+         });
+}
+
+bool primary_is_lost(const Table& table) {
+  const Acquaintance* machine = table.acquaintances.at(table.record.primary.address);
+  const bool may_speak = machine != nullptr && !table.record.backup &&
+                         table.acquaintances.silence_of(*machine) < kBackingLasts * 11 / 10 &&
+                         (!machine->word || (machine->word->stance.place == Place::kPrimary &&
+                                             machine->word->stance.is_stalled == 0));
+  if (may_speak) return false;
+  const Word* primary = table.holder_of(Place::kPrimary);
+  return (primary == nullptr || primary->stance.is_stalled != 0) &&
+         table.holder_of(Place::kBackup) == nullptr;
+}
+
+}  // namespace abreast::replica

@@ -1,0 +1,48 @@
+// The connections between seats. Whatever befalls the network between two machines befalls these.
+#include "protocol/seats/oath.h"
+#include "sim/arbiter.h"
+#include "sim/host.h"
+
+namespace abreast::sim {
+
+constexpr Duration kSlowDelay = 150ms;
+constexpr Duration kRepeatedAfter = 200ms;
+
+void Host::send_to_seat(const std::string& address, Bytes message) {
+  world_.require(message.size() <= replica::kLongestSeatMessage, "contract: a word is too long");
+  watch_oath();
+  Host& other = *world_.hosts.at(address.at(0) - 'a');
+  act([this, &other, bytes = Buffer(message.begin(), message.end())]() mutable {
+    if (!other.running() || world_.link_cuts[index_][other.index_] > 0) return;
+    Random& random = world_.random;
+    const bool is_slow = world_.slow_links > 0 && random.percent(20);
+    const Duration most = is_slow ? kSlowDelay : world_.scenario.link_delay;
+    Time due = world_.now() + random.between(most / 4, most);
+    const uint32_t loss = world_.loss_percent.at(index_) + world_.loss_percent.at(other.index_);
+    if (loss > 0 && random.percent(loss))
+      due += random.percent(loss / 4) ? kRepeatedAfter : replica::kWordEvery;
+    // One overtakes another only where the connection is dialled anew.
+    Time& last = process_->last_word_due.at(other.index_);
+    if (!random.percent(1)) due = last = std::max(last, due);
+    world_.scheduler.after(due - world_.now(), [&other, post = other.mailbox(),
+                                                bytes = std::move(bytes)]() mutable {
+      post([&other, bytes = std::move(bytes)] { other.process_->node->on_seat_message(bytes); });
+    });
+  });
+}
+
+// By the disk's own word, and not by the node's.
+void Host::watch_oath() {
+  const store::KeeperStatus& status = keeper_status();
+  if (!status.is_open) return;
+  if (!status.promise) {
+    synced_oath_.reset();
+    synced_oath_text_.clear();
+  } else if (status.promise->text != synced_oath_text_) {
+    synced_oath_text_ = status.promise->text;
+    synced_oath_ = replica::decode_oath(synced_oath_text_);
+    world_.arbiter->note_promise(*this, synced_oath_.value().promised);
+  }
+}
+
+}  // namespace abreast::sim

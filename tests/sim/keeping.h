@@ -1,0 +1,73 @@
+// One machine's real store::Keeping, with the threads and the connections that it would have.
+//
+// It also keeps the image of each commit that it is sent, so that the oracle can tell what a keeper
+// holds without reading its log each time. Now and then it does read that.
+#pragma once
+
+#include "protocol/store/journals.h"
+#include "sim/disk.h"
+
+namespace abreast::sim {
+
+class Keeping {
+ public:
+  Keeping(World& world, Host& host);
+
+  // A process starts, after its disk, or has ended.
+  void start();
+  void stop();
+  store::Keeping& real() { return *real_; }
+  // As of the last step that has taken its time.
+  const store::KeeperStatus& status() const { return status_; }
+  void describe(const store::Manifest& manifest);
+  // That of the checkpoint which was last described.
+  void note_image(const GuestMemory& image);
+
+  // What a loss of power would leave, or without storage what the process has.
+  const store::Holding& holding() const { return files().holding; }
+  const std::shared_ptr<const GuestMemory>& image() const { return files().image; }
+  // Whether this machine has a whole commit from which that keeper's tail leads on.
+  bool fits(const Keeping& keeper) const;
+
+ private:
+  using Image = std::shared_ptr<const GuestMemory>;
+  struct Outgoing {
+    std::string address;
+    Buffer bytes;
+  };
+  struct Search {
+    store::Reach reach;
+    store::Position own;
+    store::Position kept;
+    bool has_found = false;
+  };
+
+  KeptFiles& files() const;
+  void step_keeper();
+  void step_sender();
+  void take_truth();
+  void send(const std::string& address, Buffer bytes);
+  void audit() const;
+  // Each gives the image that the keeper's tail would be applied to, if it fits any.
+  std::optional<Buffer> base_on_disk(const store::Reach& reach) const;
+  std::optional<Buffer> base_in_kept_log(const store::Reach& reach) const;
+  std::optional<Buffer> base_in_shadow(const store::Reach& reach) const;
+
+  World& world_;
+  Host& host_;
+  Scheduler::Alarm& keeper_alarm_;
+  Scheduler::Alarm& sender_alarm_;
+  bool is_running_ = false;
+  std::optional<store::Keeping> real_;
+  store::KeeperStatus status_;
+  Time busy_until_{};
+  bool has_news_ = false;
+  bool is_in_keepers_step_ = false;
+  std::vector<Outgoing> answers_;  // of that step, which leave once it has taken its time
+  std::array<Time, kMaxMachines> last_due_{};
+  std::optional<store::Position> described_;
+  std::deque<std::pair<store::Position, Image>> recent_;  // of its own checkpoints
+  mutable std::optional<Search> last_search_;
+};
+
+}  // namespace abreast::sim

@@ -1,0 +1,206 @@
+"""No answer leaves that only one machine holds (P8), whether the third seat is a spare or a keeper."""
+
+import select
+import time
+from pathlib import Path
+
+from lab import processes
+from lab.layout import LINK, port
+from lab.namespaces import run_in
+from support.obliging import ask
+from test_power_cuts import PowerCutTest
+from test_security_secrets import CARD_NUMBER
+from test_upkeep import change_settings
+
+LONGEST_STALL_S = 2
+
+
+def released_alone(status):
+    return sum(each["released_alone_bytes_total"] for each in status["machines"].values() if each)
+
+
+class KeeperTest(PowerCutTest):
+    def start_counting(self, **options):
+        """A lab, and a client that has been told 20."""
+        lab, count = self.start_counter(**options)
+        self.assertEqual([count() for _ in range(20)][-1], 20)
+        return lab, count
+
+    def assert_prompt(self, count, expected):
+        began = time.monotonic()
+        self.assertEqual(count(), expected)
+        self.assertLess(time.monotonic() - began, LONGEST_STALL_S)
+
+    def assert_unanswered(self, client, expression):
+        """Longer than any timer that has ever opened the gate. Gives a function for the answer."""
+        client.sendall(expression.encode())
+        self.assertEqual(select.select([client], [], [], 4)[0], [])
+        return lambda: client.recv(4096).decode()
+
+
+class OneMachineFailsInTwoSteps(KeeperTest):
+    def lose_the_link_and_then(self, lab, count, find_victim):
+        """The primary's port for the link dies, clients are answered, and one machine is destroyed."""
+        sick = lab.status()["primary"]
+        run_in(lab.layout, "switch", ["ip", "link", "set", "dev", port(sick, LINK), "nomaster"])
+        self.assert_prompt(count, 21)
+        self.assertEqual([count() for _ in range(50)][-1], 71)
+        self.assertEqual(released_alone(lab.status()), 0)
+        victim = find_victim(sick)
+        lab.fault(f"kill {victim}")
+        lab.fault(f"wipe {victim}")
+        run_in(lab.layout, "switch", ["ip", "link", "set", "dev", port(sick, LINK), "master", LINK])
+        self.assertEqual(count(), 72)
+        lab.restart(30)
+        self.fail_over(lab)
+        self.assertEqual(count(), 73)
+
+    def test_beside_a_cold_spare(self):
+        lab, count = self.start_counting(spares=1, set=["machine.warm_spare=false"])
+        self.lose_the_link_and_then(lab, count, lambda sick: sick)
+
+    def test_beside_a_warm_spare(self):
+        lab, count = self.start_counting(spares=1)
+        lab.wait_warm()
+        self.lose_the_link_and_then(lab, count, lambda sick: sick)
+
+    def test_beside_a_keeper_whichever_replica_has_won(self):
+        lab, count = self.start_counting()
+        self.lose_the_link_and_then(lab, count, lambda _: lab.status()["primary"])
+
+    def test_and_without_storage(self):
+        lab, count = self.start_counting(storage="none")
+        self.lose_the_link_and_then(lab, count, lambda _: lab.status()["primary"])
+
+    def test_a_dead_backups_disk_and_the_keeper_have_all_that_the_primary_went_on_to_say(self):
+        lab = self.start_lab()
+        with self.load_through_an_outage(lab, trickle=0, patience=60):
+            primary = lab.kill("backup")["primary"]
+            time.sleep(1)
+            self.assertEqual(lab.status()["keeper"], "k")
+            lab.fault(f"kill {primary}")
+            lab.fault(f"wipe {primary}")
+            kept = Path(lab.layout.disk("k")).read_bytes()
+            self.assertIn(b".log", kept)
+            self.assertIsNone(CARD_NUMBER.search(kept))
+            lab.restart(30)
+        lab.wait_for("the keeper to free its tail", lambda now: now["keepers"]["k"]["keeping"]["state"] == "idle")
+
+
+class TheKeeperFails(KeeperTest):
+    cores = 2
+
+    def test_the_pair_serves_on_unprotected_and_seats_it_again_with_an_empty_disk(self):
+        lab, count = self.start_counting()
+        epoch = lab.status()["epoch"]
+        lab.fault("kill keeper")
+        self.assert_prompt(count, 21)
+        lab.wait_for("the primary to miss it", lambda now: not now["machines"][now["primary"]]["protected"])
+        self.assertRegex(lab.output_of("a", "status"), r"(?s)NOT PROTECTED.*\nk +keeper +out of touch")
+        lab.fault("wipe k")
+        self.assertEqual(lab.restart()["epoch"], epoch)
+        self.assertIn("is a keeper", lab.abreast("k", "create").stderr)
+        lab.fault("kill primary")
+        self.assert_prompt(count, 22)
+
+    def test_one_at_another_address_is_taken_up_while_the_replicas_run(self):
+        lab, count = self.start_counting()
+        lab.fault("kill keeper")
+        lab.fault("wipe k")
+        moved = lab.status()["seats"][-1]["address"].replace(":7400", ":7401")
+        change_settings(lab, "k", "link", address=moved)
+        for machine in "ab":
+            change_settings(lab, machine, "service", keeper=moved)
+        lab.restart()
+        lab.fault("kill primary")
+        self.assert_prompt(count, 21)
+
+    def test_a_full_one_says_so_and_answers_wait_for_a_backup(self):
+        lab, _ = self.start_counting(set=["k:storage.keeper_mib=64"])
+        client = self.connect(lab, timeout_s=30)
+        lab.kill("backup")
+        answer = self.assert_unanswered(client, "len(globals().setdefault('ballast', os.urandom(80 << 20))) >> 20")
+        self.assertIn("storage.keeper_mib", lab.output_of("k", "status"))
+        self.assertIn("storage.keeper_mib", " ".join(lab.status()["advice"]))
+        self.assertLessEqual(lab.status()["keepers"]["k"]["keeping"]["stored_bytes"], 64 << 20)
+        lab.fault("restart")
+        self.assertEqual(answer(), "80")
+        lab.wait_protected(30)
+
+    def test_one_that_is_told_to_end_first_waits_for_a_backup(self):
+        lab, count = self.start_counting()
+        lab.kill("backup")
+        self.assertEqual(count(), 21)
+        process = lab.state().nodes["k"].process
+        lab.fault("stop keeper")
+        time.sleep(1)
+        self.assert_prompt(count, 22)
+        self.boot(lab, "a", "b")
+        processes.wait_until_gone([process], 30)
+        self.assert_prompt(count, 23)
+
+    def test_one_that_is_put_back_together_with_etcd_elects_no_old_state(self):
+        lab, count = self.start_counting()
+        lab.fault("snapshot keeper,arbiter")
+        before = lab.status()
+        lab.fault(f"pause {before['backup']}")
+        lab.wait_new_epoch(before)
+        self.assertEqual(count(), 21)
+        lab.fault(f"cut {before['primary']}")
+        lab.fault("rollback keeper,arbiter")
+        lab.fault("resume")
+        time.sleep(4)
+        self.assertFalse(lab.status()["machines"][before["backup"]]["serving"])
+        lab.fault("heal")
+        self.assertEqual(count(), 22)
+        lab.wait_protected(30)
+
+
+class TwoSeatsAreDown(KeeperTest):
+    cores = 2
+
+    def lose_all_but(self, role):
+        lab, _ = self.start_counting()
+        client, left = self.connect(lab, timeout_s=30), lab.status()[role]
+        self.assertEqual(ask(client, "next(numbers)"), 21)
+        lab.fault("kill " + ",".join(set("abk") - {left}))
+        answer = self.assert_unanswered(client, "next(numbers)")
+        self.assertIn("abreast serve-alone", lab.output_of(left, "status"))
+        return lab, left, client, answer
+
+    def test_answers_wait_until_the_other_replica_is_back(self):
+        lab, _, _, answer = self.lose_all_but("primary")
+        self.boot(lab, "a", "b")
+        self.assertEqual(answer(), "22")
+        self.assertEqual(released_alone(lab.status()), 0)
+
+    def test_or_the_keeper_if_the_backup_had_been_dropped_before(self):
+        lab, _ = self.start_counting()
+        client = self.connect(lab, timeout_s=30)
+        lab.kill("backup")
+        self.assertEqual(ask(client, "next(numbers)"), 21)
+        lab.fault("kill keeper")
+        answer = self.assert_unanswered(client, "next(numbers)")
+        self.boot(lab, "k")
+        self.assertEqual(answer(), "22")
+        self.assertEqual(released_alone(lab.status()), 0)
+
+    def test_an_operator_may_let_the_last_machine_serve_until_a_second_is_back(self):
+        lab, left, client, answer = self.lose_all_but("backup")
+        refused = lab.run_on(left, ["sh", "-c", f"echo no | {lab.layout.scratch}/abreast serve-alone"])
+        self.assertRegex(refused.stderr, "(?s)lost if it is destroyed.*nothing was changed")
+        self.assertIn("alone", lab.output_of(left, "serve-alone", "--yes"))
+        self.assertEqual(answer(), "22")
+        self.assertRegex(lab.output_of(left, "status"), "At risk: No other machine holds")
+        self.assertGreater(released_alone(lab.status()), 0)
+
+        self.assertFalse(lab.restart(30)["serves_alone"])
+        self.assertEqual(ask(client, "next(numbers)"), 23)
+        lab.fault("kill backup,keeper")
+        self.assert_unanswered(client, "next(numbers)")
+
+    def test_the_order_is_refused_while_a_second_seat_is_there(self):
+        lab, _ = self.start_counting()
+        for machine in "abk":
+            self.assertEqual(lab.abreast(machine, "serve-alone", "--yes").returncode, 1, machine)
+        self.assertTrue(lab.status()["protected"])
