@@ -249,8 +249,7 @@ void Recovery::watch() {
   // So it may have no part in electing less than another machine has offered.
   const std::string& name = replica_.settings.name;
   const Table table = seats_.table();
-  if (record_->disk_of(name) != nullptr && has_checkpoint() &&
-      logs_end() < table.floor()) {
+  if (record_->disk_of(name) != nullptr && has_checkpoint() && logs_end() < table.floor()) {
     for (const Seat& seat : record_->seats) {
       if (const Word* word = table.sitting_in(seat)) replica_.seats.note_cleared(word->stock.offer);
     }
