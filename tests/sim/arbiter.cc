@@ -100,6 +100,7 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request) {
     const std::optional<Record> old = replica::decode_record(request.expected);
     world_.require(!old || next.is_later_than(*old), "P5: {} wrote over a later record",
                    host.name());
+    if (!old || next.term() != old->term()) heed_limits(host, next);
     judge_new_epoch(host, next);
     if (!next.is_later_than(latest_)) world_.count("records that were written back");
   }
@@ -109,6 +110,25 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request) {
     world_.oracle->on_new_record(next, revives);
   }
   world_.oracle->on_arbiter_write(host, next == latest_);
+}
+
+// The two ways in which a stale state can begin an epoch, and nothing can tell.
+void Arbiter::heed_limits(const Host& host, const Record& next) {
+  const Holders& holders = world_.oracle->holders();
+  const std::optional<replica::Word> claim = host.last_word();
+  if (!claim || claim->stance.claim.epoch != next.epoch) return;
+  const bool has_forgetful_voter = std::ranges::any_of(
+      promises_[{next.restoration, next.epoch}][claim->stance.claim.claimant],
+      [&](size_t voter) { return voter != host.index() && holders.is_put_back(voter); });
+  const bool has_missed_epoch = claim->stance.record.epoch < latest_.epoch;
+  if (has_missed_epoch && claim->stance.is_replica() && has_forgetful_voter) {
+    world_.count("limit: a voter's disk and the arbiter went back beside a replica that lived on");
+    world_.no_evidence_was_left = true;
+  } else if (!claim->stance.is_replica() &&
+             holders.nothing_is_beyond(claim->stance.claimed_state)) {
+    world_.count("limit: two machines were robbed, and no other knew of a later state");
+    world_.no_evidence_was_left = true;
+  }
 }
 
 // An epoch with one seat is a founder's or an operator's. Without storage, seats that have all been
@@ -130,18 +150,6 @@ void Arbiter::judge_new_epoch(const Host& host, const Record& next) {
   world_.require(!is_new || has_two || others_are_gone,
                  "rule 9: {} began epoch {} without the promises of two seats", host.name(),
                  next.epoch);
-}
-
-bool Arbiter::has_latest_record() const {
-  return cluster_.states.back().text == encode_record(latest_);
-}
-
-store::Position Arbiter::position_posted_by(const Host& host) const {
-  store::Position furthest;
-  for (const auto& other : world_.hosts) {
-    if (other.get() != &host) furthest = std::max(furthest, other->synced_floor());
-  }
-  return std::min(furthest, host.disk().synced_at());
 }
 
 // The worst is the last moment of the record before this one.

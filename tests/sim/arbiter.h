@@ -26,10 +26,6 @@ class Arbiter {
   void restore_snapshot();
   // For `length`, `host` has an arbiter to itself: an empty one, or one from a snapshot.
   void split(const Host& host, Duration length);
-  bool has_latest_record() const;
-  // The furthest that another machine knows that one's disk to have come.
-  store::Position position_posted_by(const Host& host) const;
-  bool may_have_forgotten() const { return restarts_ + splits_ > 0; }
   bool is_empty() const { return !cluster_.states.back().text; }
 
   static constexpr Duration kRestoringTakes = 1100ms;
@@ -53,6 +49,7 @@ class Arbiter {
   Cluster& cluster_of(const Host& host);
   replica::ArbiterReply apply(const Host& host, const replica::ArbiterRequest& request);
   void write(const Host& host, const replica::ArbiterRequest& request);
+  void heed_limits(const Host& host, const replica::Record& next);
   void judge_new_epoch(const Host& host, const replica::Record& next);
   State choose_snapshot();
   void restart_from(State state);

@@ -1,7 +1,6 @@
 #include "sim/disk.h"
 
 #include "protocol/store/survey.h"
-#include "sim/arbiter.h"
 #include "sim/host.h"
 
 namespace abreast::sim {
@@ -39,7 +38,6 @@ void Disk::note_image(const store::Position& position, std::shared_ptr<const Gue
 }
 
 void Disk::check_loaded(Bytes live) {
-  was_intact_when_loaded_ = is_intact_;
   const store::Position position = status_.found.value_or(store::Found{}).mark.position;
   const auto later = std::ranges::find(contents_.later, position, &Checkpoint::position);
   const GuestMemory* stored = later != contents_.later.end()    ? later->image.get()
@@ -90,9 +88,6 @@ void Disk::note_synced(const store::Position& position) {
   if (synced == later.rend()) return;
   contents_.synced = synced->image;
   contents_.synced_at = position;
-  const store::Position posted = world_.arbiter->position_posted_by(host_);
-  since_posted_.erase(since_posted_.begin(), since_posted_.lower_bound(posted));
-  since_posted_[position] = synced->image;
   later.erase(later.begin(), synced.base());
   is_intact_ = true;
   if (world_.random.percent(kAuditedPercent)) audit();
@@ -103,11 +98,6 @@ void Disk::copy_now_and_then() {
   if (world_.now() < next_copy_at_ || !world_.scenario.settings.stores) return;
   next_copy_at_ = world_.now() + kCopyEvery;
   copies_.push_back(contents_);
-}
-
-const GuestMemory* Disk::posted_image() const {
-  const auto found = since_posted_.find(world_.arbiter->position_posted_by(host_));
-  return found == since_posted_.end() ? nullptr : found->second.get();
 }
 
 // The oracle goes by `synced`. This shows that the files bear it out.
@@ -132,12 +122,12 @@ void Disk::wipe() {
   set_trouble(0, false);
 }
 
-void Disk::roll_back(const store::Position& posted) {
-  const auto end =
-      std::ranges::find_if(copies_, [&](const Contents& copy) { return copy.synced_at >= posted; });
-  if (end == copies_.begin()) return;
-  contents_ =
-      world_.random.percent(60) ? end[-1] : copies_.at(world_.random.below(end - copies_.begin()));
+// The kept record may be on another disk.
+void Disk::roll_back() {
+  Random& random = world_.random;
+  std::string record = contents_.kept_record;
+  contents_ = random.percent(40) ? copies_.back() : copies_.at(random.below(copies_.size()));
+  if (random.percent(30)) contents_.kept_record = std::move(record);
   lose_power();
   is_intact_ = false;
   set_trouble(0, false);

@@ -36,6 +36,20 @@ class Disk final : store::Disk {
                                          .base_bytes_per_second = 4 << 20,
                                          .retry_after = 100ms};
 
+  struct Checkpoint {
+    store::Position position;
+    std::shared_ptr<const GuestMemory> image;
+  };
+  struct Contents {
+    store::MemoryDisk files;
+    store::MemoryRingDisk ring;
+    KeptFiles kept;
+    std::string kept_record;
+    std::shared_ptr<const GuestMemory> synced;
+    store::Position synced_at;
+    std::deque<Checkpoint> later;  // that may have been written
+  };
+
   Disk(World& world, Host& host);
 
   // A process starts, or has ended. What the last had queued is gone.
@@ -51,7 +65,8 @@ class Disk final : store::Disk {
   // The store is about to be given that checkpoint.
   void note_image(const store::Position& position, std::shared_ptr<const GuestMemory> image);
   KeptFiles& kept() { return contents_.kept; }
-  const store::MemoryDisk& files() const { return contents_.files; }
+  std::string& kept_record() { return contents_.kept_record; }
+  const Contents& contents() const { return contents_; }
   uint64_t lineage() const { return lineage_; }
   // For roll_back().
   void copy_now_and_then();
@@ -59,35 +74,18 @@ class Disk final : store::Disk {
 
   // What it would bring back after a loss of power. Null if it has no checkpoint.
   const GuestMemory* synced_image() const { return contents_.synced.get(); }
-  // The checkpoint that the arbiter has last been told of, or null.
-  const GuestMemory* posted_image() const;
   const store::Position& synced_at() const { return contents_.synced_at; }
   // No fault has taken a synced checkpoint from it, or it has synced another since.
   bool is_intact() const { return is_intact_; }
-  bool was_intact_when_loaded() const { return was_intact_when_loaded_; }
 
   // Faults. All but the last are for a machine that is off.
   void lose_power();
   void wipe();
-  // To a copy from before `posted`, which the arbiter or the other disk has, if there is one. A
-  // disk that has lost less can't be told from a sound one.
-  void roll_back(const store::Position& posted);
+  bool has_copy() const { return !copies_.empty(); }
+  void roll_back();  // to any of those
   void set_trouble(int change, bool is_full);
 
  private:
-  struct Checkpoint {
-    store::Position position;
-    std::shared_ptr<const GuestMemory> image;
-  };
-  struct Contents {
-    store::MemoryDisk files;
-    store::MemoryRingDisk ring;
-    KeptFiles kept;
-    std::shared_ptr<const GuestMemory> synced;
-    store::Position synced_at;
-    std::deque<Checkpoint> later;  // that may have been written
-  };
-
   void step();
   void take_status();
   void note_synced(const store::Position& position);
@@ -107,13 +105,10 @@ class Disk final : store::Disk {
   Host& host_;
   Scheduler::Alarm& alarm_;
   Contents contents_;
-  // Those that have been synced, from the last that was posted on.
-  std::map<store::Position, std::shared_ptr<const GuestMemory>> since_posted_;
   LogDisk log_;
   std::vector<Contents> copies_;  // that an operator might put back
   Time next_copy_at_{};
   bool is_intact_ = true;
-  bool was_intact_when_loaded_ = true;
   std::array<int, 2> troubles_{};  // it fails, and it is full
 
   bool is_running_ = false;

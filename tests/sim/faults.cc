@@ -11,12 +11,13 @@ namespace abreast::sim {
 
 // In the order of Faults::Kind.
 constexpr std::array kKindNames = {
-    "kill",   "power",    "stop",     "pause",   "g-kill",  "g-hang",   "link",    "one-way",
-    "reset",  "slow",     "lane",     "g-slow",  "mute",    "path",     "clients", "arbiter",
-    "flaky",  "wipe",     "rollback", "isolate", "all-cut", "snapshot", "forget",  "split",
-    "d-slow", "d-broken", "d-wipe",   "d-old",   "blackout"};
+    "kill",     "power",  "stop",     "pause",    "g-kill",  "g-hang",  "link",     "one-way",
+    "one-link", "reset",  "slow",     "lane",     "g-slow",  "mute",    "path",     "clients",
+    "arbiter",  "flaky",  "wipe",     "rollback", "isolate", "all-cut", "snapshot", "forget",
+    "split",    "d-slow", "d-broken", "d-wipe",   "d-old",   "blackout"};
 static const auto& names_of(Faults::Kind /*any*/) { return kKindNames; }
 
+constexpr Duration kForEver = 1h;
 constexpr Duration kWaitForStep = 700ms;
 constexpr Duration kMostSetAsideForAFault = 12s;
 // On what the arbiter has lost. A write that got no answer is given up only after 2 s.
@@ -41,7 +42,7 @@ Faults::Faults(World& world)
 }
 
 bool Faults::healed() const {
-  return unhealed_ == 0 && world_.pair_rule->is_idle() &&
+  return unhealed_ == 0 && lasting_.empty() && world_.pair_rule->is_idle() &&
          std::ranges::none_of(world_.hosts, &Host::stopping);
 }
 
@@ -77,6 +78,7 @@ void Faults::advance() {
     world_.count("steps of a machine's clock");
     world_.hosts[random_.below(world_.hosts.size())]->set_wall_clock();
   }
+  world_.oracle->watch_seats();
   was_protected_ = world_.oracle->is_protected();
   if (was_protected_) world_.oracle->on_protected();
   if (aim_ && world_.now() >= aim_->at) strike("at random");
@@ -89,7 +91,7 @@ void Faults::advance() {
   if (recovered && world_.now() >= arbiter_fails_until_) switchover_is_caught_ = false;
   if (left_ == 0 || aim_ || world_.oracle->record().epoch == 0) return;
   if (world_.pair_rule->awaits_spare()) return;
-  if (world_.scenario.only_faulty && struck_ == 0 && !was_protected_) return;
+  if (world_.scenario.only_faulty && struck_ == 0 && !world_.oracle->may_lose_primary()) return;
   if (single_ && recovered) operator_comes_at_ = kNever;  // or the next fault would get help too
   if (!single_ || struck_ == 0 || recovered) aim_ = choose_aim();
 }
@@ -163,10 +165,21 @@ void Faults::strike(const std::string& moment) {
     last->second = world_.now() + length;
   }
   world_.true_causes.insert(last_causes_.begin(), last_causes_.end());
+  // Its successor may have to be loaded first.
+  stalls_are_limited_ &=
+      was_protected_ || (&victim != world_.oracle->primary() && between_switchovers_ == 0s);
   const bool for_all = kind == Kind::kCutArbiter &&
                        choose("for_all", random_.percent(50) && !world_.scenario.only_faulty);
-  world_.pair_rule->on_fault(is_of_one_machine(kind) && !for_all ? &victim : nullptr);
-  inflict(kind, victim, length, for_all || kind != Kind::kCutArbiter);
+  const bool is_victims_alone = is_of_one_machine(kind) && !for_all;
+  world_.pair_rule->on_fault(is_victims_alone ? &victim : nullptr);
+  // A script may name another victim.
+  only_one_is_faulty_ &= is_victims_alone && world_.scenario.only_faulty == victim.index();
+  if (!only_one_is_faulty_) end_lasting();
+  lasts_ = only_one_is_faulty_ && may_last(kind, victim) &&
+           choose("lasts", random_.percent(left_ == 0 ? 70 : 20));
+  if (lasts_) world_.trace("That fault lasts.");
+  inflict(kind, victim, lasts_ ? kForEver : length, for_all || kind != Kind::kCutArbiter);
+  lasts_ = false;
   // At once, because what a fault sets off may be over in a millisecond.
   if (!single_ && left_ > 0) aim_ = choose_aim();
 }
@@ -192,6 +205,32 @@ bool Faults::is_of_one_machine(Kind kind) {
          (kind >= Kind::kSlowDisk && kind != Kind::kBlackout);
 }
 
+// Not if it is over at once, or the settings say to pause for it, or nothing could show it.
+bool Faults::may_last(Kind kind, const Host& victim) const {
+  const replica::Settings& settings = world_.scenario.settings;
+  if (!world_.scenario.faults_may_last) return false;
+  if (settings.pause_when_alone && world_.scenario.machines == 2 && victim.runs_guest())
+    return false;
+  switch (kind) {
+    case Kind::kStop:
+    case Kind::kKillGuest:
+    case Kind::kResetLink:
+    case Kind::kBreakPath:
+      return false;
+    case Kind::kCutArbiter:
+      return !settings.pause_without_arbiter;
+    case Kind::kMute:
+    case Kind::kCutClients:
+      return settings.probed_gateway.has_value();
+    default:
+      return true;
+  }
+}
+
+void Faults::end_lasting() {
+  for (Scheduler::Action& heal : std::exchange(lasting_, {})) heal_after({}, std::move(heal));
+}
+
 Faults::Kind Faults::choose_kind() {
   Kind kind = draw_kind();
   while (world_.scenario.only_faulty && !is_of_one_machine(kind)) kind = draw_kind();
@@ -213,7 +252,8 @@ Host& Faults::choose_victim() {
   if (world_.scenario.only_faulty) return *world_.hosts.at(*world_.scenario.only_faulty);
   Host* primary = world_.oracle->primary();
   Host* backup = world_.oracle->partner();
-  const bool spare_primary = single_ ? !was_protected_ : backup == nullptr && random_.percent(40);
+  const bool spare_primary =
+      single_ ? !world_.oracle->may_lose_primary() : backup == nullptr && random_.percent(40);
   if (primary != nullptr && !spare_primary && random_.percent(55)) return *primary;
   if (backup != nullptr && random_.percent(70)) return *backup;
   for (;;) {
@@ -226,6 +266,11 @@ Host& Faults::choose_victim() {
 void Faults::inflict(Kind kind, Host& victim, Duration length, bool for_all) {
   const replica::Settings& settings = world_.scenario.settings;
   size_t index = victim.index();
+  const auto restart_if_lasting = [&victim, lasts = lasts_] {
+    if (!lasts) return;
+    victim.crash(true);
+    victim.start();
+  };
   switch (kind) {
     case Kind::kKill:
     case Kind::kPowerOff:
@@ -236,18 +281,29 @@ void Faults::inflict(Kind kind, Host& victim, Duration length, bool for_all) {
       return heal_after(10ms, [] {});
     case Kind::kPause:
       victim.pause(length, choose("with_guest", random_.percent(50)));
-      return heal_after(length, [] {});
+      return heal_after(length, restart_if_lasting);
     case Kind::kKillGuest:
       victim.kill_guest();
       return heal_after(10ms, [] {});
     case Kind::kHangGuest:
       victim.hang_guest_until(world_.now() + length);
-      return heal_after(length, [] {});
+      return heal_after(length, restart_if_lasting);
     case Kind::kCutLink:
       return cut_links(victim, true, true, length);
     case Kind::kCutLinkOneWay: {
       bool outwards = choose("outwards", random_.percent(50));
       return cut_links(victim, outwards, !outwards, length);
+    }
+    case Kind::kCutOneLink: {
+      const size_t others = world_.hosts.size() - 1;
+      Host* partner =
+          &victim == world_.oracle->primary() ? world_.oracle->partner() : world_.oracle->primary();
+      Host& any = *world_.hosts.at((index + 1 + random_.below(others)) % (others + 1));
+      const bool parts_pair = random_.percent(70) && partner != nullptr;
+      const size_t other =
+          world_.choose_machine(name_in(struck_, "from"), parts_pair ? *partner : any).index();
+      raise_for(world_.link_cuts.at(index).at(other), length);
+      return raise_for(world_.link_cuts.at(other).at(index), length);
     }
     case Kind::kResetLink:
       victim.reset_link();
@@ -378,11 +434,8 @@ void Faults::strike_disk(Kind kind, Host& victim, Duration length) {
 }
 
 void Faults::spoil_disk(Kind kind, Host& victim) {
-  Holders& holders = world_.oracle->holders();
-  if (kind == Kind::kWipeDisk && holders.may_spoil_disk(victim, false)) victim.wipe_disk();
-  if (kind != Kind::kRollBackDisk || !holders.may_spoil_disk(victim, true)) return;
-  holders.before_loss(victim);
-  victim.disk().roll_back(world_.arbiter->position_posted_by(victim));
+  if (kind == Kind::kWipeDisk) victim.wipe_disk();
+  if (kind == Kind::kRollBackDisk) victim.put_disk_back();
 }
 
 // The arbiter's members lose power too, but nothing that they have confirmed.
@@ -401,16 +454,7 @@ void Faults::black_out(Host& victim, Duration length) {
     raise_for(world_.arbiter_cuts.at(host->index()), length);
     heal_after(off, [&host] { host->start(); });
   }
-  if (single_ && (disks < 2 || !was_protected_)) return;
-  if (!single_ || spoilage != Kind::kRollBackDisk) return spoil_disk(spoilage, victim);
-  // No second fault takes the other disk, so that shows a loss which the arbiter can't.
-  store::Position known = world_.arbiter->position_posted_by(victim);
-  for (const auto& host : world_.hosts) {
-    if (host.get() != &victim && world_.oracle->record().disk_of(host->name()) != nullptr)
-      known = std::max(known, host->disk().synced_at());
-  }
-  world_.oracle->holders().before_loss(victim);
-  victim.disk().roll_back(known);
+  if (strikes && (!single_ || (disks >= 2 && was_protected_))) spoil_disk(spoilage, victim);
 }
 
 void Faults::cut_links(const Host& victim, bool outwards, bool inwards, Duration length) {
@@ -426,6 +470,7 @@ void Faults::raise_for(int& count, Duration length) {
 }
 
 void Faults::heal_after(Duration length, Scheduler::Action heal) {
+  if (lasts_) return lasting_.push_back(std::move(heal));
   ++unhealed_;
   world_.scheduler.after(length, [this, heal = std::move(heal)] {
     heal();
@@ -443,9 +488,13 @@ void Faults::follow_note(Host& host) {
 }
 
 // The operator does as the notes say. Where that is not enough, it knows which replica has the
-// latest state, and runs `restore-record --revive` there.
+// latest state, and runs `restore-record --revive` there. Only a hasty one helps while two seats
+// should manage by themselves.
 void Faults::play_operator() {
   if (world_.scenario.only_faulty) return;
+  if (!world_.scenario.operator_is_hasty && world_.oracle->has_majority() &&
+      world_.oracle->may_lose_primary())
+    return;
   // Without a confirmation, the command must be harmless wherever and whenever it is run.
   if (!single_ && !world_.scenario.needs_no_revival && random_.percent(3)) {
     world_.hosts[random_.below(world_.hosts.size())]->restore_record(false);

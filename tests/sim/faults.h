@@ -19,6 +19,9 @@ class Faults {
   bool healed() const;
   // All have struck, and been healed.
   bool over() const { return left_ == 0 && healed(); }
+  // All have struck, and those that are left will last until they are ended. One machine has them.
+  bool only_lasting_are_left() const { return left_ == 0 && unhealed_ == 0 && !lasting_.empty(); }
+  void end_lasting();
   // Whether P3's limit on stalls holds just now.
   bool stalls_are_limited() const {
     return stalls_are_limited_ && !switchover_is_caught_ && !is_blacked_out_;
@@ -39,6 +42,7 @@ class Faults {
     kHangGuest,
     kCutLink,
     kCutLinkOneWay,
+    kCutOneLink,  // to one other machine
     kResetLink,
     kSlowLink,
     kBlockLane,
@@ -85,6 +89,7 @@ class Faults {
   void strike(const std::string& moment);
   static std::set<replica::Cause> true_causes_of(Kind kind);
   static bool is_of_one_machine(Kind kind);
+  bool may_last(Kind kind, const Host& victim) const;
   Kind draw_kind();
   Kind choose_kind();
   Host& choose_victim();
@@ -105,6 +110,9 @@ class Faults {
   int left_ = 0;
   int struck_ = 0;
   int unhealed_ = 0;
+  bool only_one_is_faulty_ = true;
+  bool lasts_ = false;                      // the fault that is being inflicted
+  std::vector<Scheduler::Action> lasting_;  // what would heal those
   std::optional<Aim> aim_;
   std::set<replica::Cause> last_causes_;
   std::map<size_t, Time> woke_at_;  // from each machine's last pause

@@ -18,52 +18,83 @@ std::vector<const GuestMemory*> Holders::wholes_of(const Host& host) const {
   return images;
 }
 
-Holders::Hold Holders::hold_of(const Host& host, const HasSegment& has_segment) const {
-  const Past& past = pasts_.at(host.index());
-  const auto has = [&](const GuestMemory* image) {
-    return image != nullptr && has_segment(*image);
-  };
-  if (std::ranges::any_of(wholes_of(host), has) || std::ranges::any_of(past.wholes, has_segment))
-    return Hold::kWhole;
-  if (has(host.kept_image())) return has_base(host) ? Hold::kTail : Hold::kTailWithoutBase;
-  return std::ranges::any_of(past.tails, has_segment) ? Hold::kTail : Hold::kNothing;
+const Holders::Past& Holders::past_of(const Host& host) const {
+  static const Past kNone;
+  const auto found = pasts_.find(host.index());
+  return found == pasts_.end() ? kNone : found->second;
 }
 
-// One of the two that fit it is the whole holder, which P8 must do without.
-bool Holders::has_base(const Host& keeper) const {
-  const store::Holding& holding = keeper.kept_holding();
-  return std::ranges::count_if(world_.hosts, [&](const auto& host) {
-           return pasts_.at(host->index()).robbed_in_epoch >= holding.anchor().epoch ||
-                  host->fits(keeper);
-         }) >= 2;
+bool Holders::holds_whole(const Host& host, const HasSegment& has_segment) const {
+  return std::ranges::any_of(wholes_of(host),
+                             [&](const GuestMemory* image) { return has_segment(*image); }) ||
+         std::ranges::any_of(past_of(host).wholes, has_segment);
 }
 
+std::vector<const store::Holding*> Holders::tails_of(const Host& host,
+                                                     const HasSegment& has_segment) const {
+  std::vector<const store::Holding*> tails;
+  if (host.kept_image() != nullptr && has_segment(*host.kept_image()))
+    tails.push_back(&host.kept_holding());
+  for (const auto& [image, tail] : past_of(host).tails) {
+    if (has_segment(image)) tails.push_back(&tail);
+  }
+  return tails;
+}
+
+bool Holders::has_base(const Host& host, const store::Holding& tail) const {
+  return host.keeping().fits(tail) ||
+         std::ranges::any_of(past_of(host).bases, [&](const auto& fits) { return fits(tail); });
+}
+
+// Where only one machine holds it whole, the others must be able to do without that one.
 void Holders::check(uint16_t port, const HasSegment& has_segment) {
-  std::array<int, 4> counts{};
-  for (const auto& host : world_.hosts)
-    ++counts.at(static_cast<size_t>(hold_of(*host, has_segment)));
-  const auto [nothing, baseless, tails, wholes] = counts;
+  std::vector<const Host*> others;
+  for (const auto& host : world_.hosts) {
+    if (!holds_whole(*host, has_segment)) others.push_back(host.get());
+  }
+  const size_t wholes = world_.hosts.size() - others.size();
   if (wholes >= 2) return;
   world_.count("segments that a keeper's tail held");
   world_.require(wholes >= 1, "P7: port {} was sent what no machine holds whole", port);
-  world_.require(tails + baseless >= 1, "P8: port {} was sent what only one machine holds", port);
-  world_.require(tails >= 1, "P8: port {} was sent what is only in a tail that no other copy fits",
+  bool has_tail = false;
+  for (const Host* keeper : others) {
+    for (const store::Holding* tail : tails_of(*keeper, has_segment)) {
+      if (std::ranges::any_of(others, [&](const Host* host) { return has_base(*host, *tail); }))
+        return;
+      has_tail = true;
+    }
+  }
+  world_.require(has_tail, "P8: port {} was sent what only one machine holds", port);
+  world_.require(false, "P8: port {} was sent what is only in a tail that no other copy fits",
                  port);
 }
 
-bool Holders::may_spoil_disk(const Host& host, bool puts_back) {
-  const bool is_second = robbed_.size() > robbed_.count(host.index());
-  if (is_second && (puts_back || one_is_put_back_)) return false;
-  one_is_put_back_ |= puts_back;
-  return true;
+void Holders::before_loss(const Host& host) {
+  Past& past = pasts_[host.index()];
+  for (const GuestMemory* image : wholes_of(host)) past.wholes.push_back(*image);
+  if (host.kept_image() != nullptr)
+    past.tails.emplace_back(*host.kept_image(), host.kept_holding());
+  past.bases.push_back(host.keeping().fits_as_now());
 }
 
-void Holders::before_loss(const Host& host) {
-  Past& past = pasts_.at(host.index());
-  for (const GuestMemory* image : wholes_of(host)) past.wholes.push_back(*image);
-  if (host.kept_image() != nullptr) past.tails.push_back(*host.kept_image());
-  past.robbed_in_epoch = world_.oracle->record().epoch;
-  robbed_.insert(host.index());
+void Holders::before_putting_back(const Host& host) {
+  before_loss(host);
+  pasts_[host.index()].is_put_back = true;
+}
+
+bool Holders::is_put_back(size_t machine) const {
+  return past_of(*world_.hosts.at(machine)).is_put_back;
+}
+
+bool Holders::nothing_is_beyond(const store::Position& state) const {
+  const auto knows_better = [&](const auto& host) {
+    const std::optional<replica::Word> word = host->running() ? host->last_word() : std::nullopt;
+    return std::max({host->disk().synced_at(), host->kept_holding().last(), host->synced_floor(),
+                     word ? word->stock.floor : store::Position{}}) > state;
+  };
+  return pasts_.size() > 1 &&
+         std::ranges::any_of(pasts_, [](const auto& each) { return each.second.is_put_back; }) &&
+         std::ranges::none_of(world_.hosts, knows_better);
 }
 
 }  // namespace abreast::sim

@@ -1,11 +1,12 @@
 // P8 and P7: which machines hold what leaves, by their guests, disks and tails themselves.
 //
-// Nothing excuses a segment. A machine that a fault has robbed since it took a commit counts with
-// what it had then, which is of no help to any later segment.
+// Nothing excuses a segment. A machine that a fault has robbed counts with what it had then, until
+// the pair is protected again: with those images, and as the base of a tail that fits one of them.
 #pragma once
 
 #include <functional>
 
+#include "protocol/store/holding.h"
 #include "sim/guest.h"
 
 namespace abreast::sim {
@@ -20,32 +21,34 @@ class Holders {
   void check(uint16_t port, const HasSegment& has_segment);
   // Just before a fault takes its disk, or without storage its guest or its process.
   void before_loss(const Host& host);
-  // Nothing can show that a disk has been put back once the other holder has lost its state too.
-  // So such a fault befalls no second machine. If it returns true, the disk must be spoilt.
-  bool may_spoil_disk(const Host& host, bool puts_back);
-  void on_protected() {
-    robbed_.clear();
-    one_is_put_back_ = false;
-  }
-  // Since the service was last protected. With one, P8 holds the state to be safe.
-  size_t machines_robbed() const { return robbed_.size(); }
+  void before_putting_back(const Host& host);
+  void on_protected() { pasts_.clear(); }
+
+  // These are since the service was last protected. With one machine, P8 holds the state to be
+  // safe.
+  size_t machines_robbed() const { return pasts_.size(); }
+  bool is_put_back(size_t machine) const;
+  // One disk has been put back and a second machine robbed, and now no machine has a later commit
+  // than `state`, or knows of one.
+  bool nothing_is_beyond(const store::Position& state) const;
 
  private:
   struct Past {
     std::vector<GuestMemory> wholes;
-    std::vector<GuestMemory> tails;
-    uint64_t robbed_in_epoch = 0;
+    std::vector<std::pair<GuestMemory, store::Holding>> tails;
+    std::vector<std::function<bool(const store::Holding&)>> bases;
+    bool is_put_back = false;
   };
-  enum class Hold { kNothing, kTailWithoutBase, kTail, kWhole };
 
+  const Past& past_of(const Host& host) const;
   std::vector<const GuestMemory*> wholes_of(const Host& host) const;
-  Hold hold_of(const Host& host, const HasSegment& has_segment) const;
-  bool has_base(const Host& keeper) const;
+  bool holds_whole(const Host& host, const HasSegment& has_segment) const;
+  std::vector<const store::Holding*> tails_of(const Host& host,
+                                              const HasSegment& has_segment) const;
+  bool has_base(const Host& host, const store::Holding& tail) const;
 
   World& world_;
-  std::array<Past, kMaxMachines> pasts_;
-  std::set<size_t> robbed_;
-  bool one_is_put_back_ = false;
+  std::map<size_t, Past> pasts_;  // by machine
 };
 
 }  // namespace abreast::sim

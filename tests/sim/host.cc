@@ -110,8 +110,13 @@ void Host::crash(bool closes_connections) {
 
 void Host::wipe_disk() {
   if (settings_.stores) world_.oracle->holders().before_loss(*this);
-  kept_record_.clear();
   disk_.wipe();
+}
+
+void Host::put_disk_back() {
+  if (!disk_.has_copy()) return;
+  world_.oracle->holders().before_putting_back(*this);
+  disk_.roll_back();
 }
 
 void Host::pause(Duration length, bool with_guest) {

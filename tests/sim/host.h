@@ -41,7 +41,7 @@ class Host final : public replica::Environment {
   }
   bool is_awake() const { return running() && process_->paused_until <= world_.now(); }
   Time paused_until() const { return process_->paused_until; }
-  const std::string& kept_record_text() const { return kept_record_; }
+  std::optional<replica::Word> last_word() const { return replica::decode_word(last_word_); }
   // As far as its disk had come when it last spoke.
   store::Position synced_floor() const {
     return synced_oath_ ? synced_oath_->floor : store::Position{};
@@ -49,10 +49,10 @@ class Host final : public replica::Environment {
   bool has_seat(const replica::Seat& seat) const {
     return synced_oath_ && synced_oath_->seat_id == seat.id;
   }
-  // What it has synced as a keeper, and whether its own disk or shadow fits another's tail.
+  // What it has synced as a keeper.
   const GuestMemory* kept_image() const { return keeping_.image().get(); }
   const store::Holding& kept_holding() const { return keeping_.holding(); }
-  bool fits(const Host& keeper) const { return keeping_.fits(keeper.keeping_); }
+  const Keeping& keeping() const { return keeping_; }
   Keeping& keeping() { return keeping_; }
   const store::Journals* journals() const {
     return process_->journals ? &*process_->journals : nullptr;
@@ -81,6 +81,7 @@ class Host final : public replica::Environment {
   void start();
   void crash(bool closes_connections);  // if not, it has lost power
   void wipe_disk();                     // of a machine that is off
+  void put_disk_back();                 // likewise
   void pause(Duration length, bool with_guest);
   void kill_guest(replica::Death death = replica::Death::kUnexplained);
   void hang_guest_until(Time time);
@@ -226,8 +227,8 @@ class Host final : public replica::Environment {
   void ask_arbiter(const replica::ArbiterRequest& request) override;
   bool may_start_empty(uint64_t /*lineage*/) override { return may_start_empty_; }
   void started_empty() override { may_start_empty_ = false; }
-  void keep_record(const std::string& text) override { kept_record_ = text; }
-  std::string kept_record() override { return kept_record_; }
+  void keep_record(const std::string& text) override { disk_.kept_record() = text; }
+  std::string kept_record() override { return disk_.kept_record(); }
   void random_bytes(MutableBytes out) override;
   uint32_t keyed_hash(const replica::Secret& secret, uint64_t value) override;
   int64_t wall_clock_ns() override;
@@ -356,7 +357,7 @@ class Host final : public replica::Environment {
   double clock_rate_ = 1;
   replica::WallClock wall_;
   bool may_start_empty_;
-  std::string kept_record_;
+  Buffer last_word_;
   std::optional<replica::Oath> synced_oath_;
   std::string synced_oath_text_;
   std::set<uint64_t> kept_releases_;  // whose files it has

@@ -11,6 +11,7 @@ constexpr Duration kRepeatedAfter = 200ms;
 void Host::send_to_seat(const std::string& address, Bytes message) {
   world_.require(message.size() <= replica::kLongestSeatMessage, "contract: a word is too long");
   watch_oath();
+  last_word_.assign(message.begin(), message.end());
   Host& other = *world_.hosts.at(address.at(0) - 'a');
   act([this, &other, bytes = Buffer(message.begin(), message.end())]() mutable {
     if (!other.running() || world_.link_cuts[index_][other.index_] > 0) return;

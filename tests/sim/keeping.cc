@@ -44,6 +44,30 @@ std::optional<Buffer> kept_entries(const KeptFiles& files, const store::Reach& r
   return has_found ? std::optional(entries) : std::nullopt;
 }
 
+// These two give the image that a tail would be applied to, if it fits any.
+std::optional<Buffer> base_in_store(const store::MemoryDisk& files, uint64_t lineage,
+                                    const store::Reach& reach) {
+  Buffer image(sizeof(GuestMemory));
+  store::LogReader log(image, checkpoint::WorkerPool::alone());
+  const bool has_found =
+      read_log(files, Disk::kKey, lineage, reach, [&](Bytes body) { log.apply_entries(body); });
+  return has_found ? std::optional(image) : std::nullopt;
+}
+
+std::optional<Buffer> base_in_kept_log(const KeptFiles& files, const store::Reach& reach) {
+  store::MemoryDisk disk = files.log;
+  const store::Found found =
+      store::survey_back(disk, Keeper::kOpenKey, files.promised.lineage, reach).found;
+  const std::optional<Buffer> entries =
+      Keeper::holding_of(found).is_whole
+          ? kept_entries(files, store::Reach::only(found.mark.position))
+          : std::nullopt;
+  if (!entries) return std::nullopt;
+  Buffer image(sizeof(GuestMemory));
+  store::LogReader(image, checkpoint::WorkerPool::alone()).apply_entries(*entries);
+  return image;
+}
+
 }  // namespace
 
 Keeping::Keeping(World& world, Host& host)
@@ -190,46 +214,42 @@ void Keeping::send(const std::string& address, Buffer bytes) {
   world_.scheduler.at(due, [post = other.mailbox(), arrive = std::move(arrive)] { post(arrive); });
 }
 
-bool Keeping::fits(const Keeping& keeper) const {
-  const store::Holding& tail = keeper.holding();
-  if (tail.is_empty()) return false;
-  auto suffices = [&](const store::Position& own) {
-    return tail.reach.has(own) || tail.last().leads_to(own);
+// With storage only a disk counts.
+std::vector<store::Position> Keeping::way_back() const {
+  return is_running_ && !world_.scenario.settings.stores ? real_->way_back()
+                                                         : std::vector<store::Position>{};
+}
+
+bool Keeping::fits(const store::Holding& tail) const {
+  return has_base(tail, host_.disk().contents(), host_.disk().lineage(), way_back(), last_search_);
+}
+
+std::function<bool(const store::Holding&)> Keeping::fits_as_now() const {
+  return [disk = host_.disk().contents(), lineage = host_.disk().lineage(), commits = way_back(),
+          last = std::optional<Search>()](const store::Holding& tail) mutable {
+    return has_base(tail, disk, lineage, commits, last);
   };
-  if (holding().is_whole && suffices(holding().last())) return true;
-  const bool stores = world_.scenario.settings.stores;
-  const store::Position& own = host_.disk().synced_at();
-  if (stores ? suffices(own) : is_running_ && real_->shadow_fits(tail)) return true;
-  if (own < tail.anchor() && (!holding().is_whole || holding().last() < tail.anchor()))
-    return false;
-  if (!last_search_ || last_search_->reach != tail.reach || last_search_->own != own ||
-      last_search_->kept != holding().last())
-    last_search_ = {tail.reach, own, holding().last(),
-                    base_on_disk(tail.reach) || base_in_kept_log(tail.reach)};
-  return last_search_->has_found;
 }
 
-std::optional<Buffer> Keeping::base_on_disk(const store::Reach& reach) const {
-  Buffer image(sizeof(GuestMemory));
-  store::LogReader log(image, checkpoint::WorkerPool::alone());
-  const Disk& disk = host_.disk();
-  const bool has_found = read_log(disk.files(), Disk::kKey, disk.lineage(), reach,
-                                  [&](Bytes body) { log.apply_entries(body); });
-  return has_found ? std::optional(image) : std::nullopt;
-}
-
-std::optional<Buffer> Keeping::base_in_kept_log(const store::Reach& reach) const {
-  store::MemoryDisk disk = files().log;
-  const store::Found found =
-      store::survey_back(disk, Keeper::kOpenKey, files().promised.lineage, reach).found;
-  const std::optional<Buffer> entries =
-      Keeper::holding_of(found).is_whole
-          ? kept_entries(files(), store::Reach::only(found.mark.position))
-          : std::nullopt;
-  if (!entries) return std::nullopt;
-  Buffer image(sizeof(GuestMemory));
-  store::LogReader(image, checkpoint::WorkerPool::alone()).apply_entries(*entries);
-  return image;
+bool Keeping::has_base(const store::Holding& tail, const Disk::Contents& disk, uint64_t lineage,
+                       const std::vector<store::Position>& way_back, std::optional<Search>& last) {
+  if (tail.is_empty()) return false;
+  const auto reaches = [&](const store::Position& own) { return tail.reach.has(own); };
+  const auto suffices = [&](const store::Position& own) {
+    return reaches(own) || tail.last().leads_to(own);
+  };
+  const store::Holding& kept = disk.kept.holding;
+  const store::Position& own = disk.synced_at;
+  if ((kept.is_whole && suffices(kept.last())) || suffices(own) ||
+      std::ranges::any_of(way_back, reaches))
+    return true;
+  if (own < tail.anchor() && (!kept.is_whole || kept.last() < tail.anchor())) return false;
+  if (!last || last->reach != tail.reach || last->own != own || last->kept != kept.last()) {
+    last = {
+        tail.reach, own, kept.last(),
+        base_in_store(disk.files, lineage, tail.reach) || base_in_kept_log(disk.kept, tail.reach)};
+  }
+  return last->has_found;
 }
 
 std::optional<Buffer> Keeping::base_in_shadow(const store::Reach& reach) const {
@@ -257,8 +277,9 @@ void Keeping::audit() const {
   for (const auto& host : world_.hosts) {
     const Keeping& other = host->keeping();
     if (other.files().promised.lineage != files().promised.lineage) continue;
-    check(other.base_on_disk(reach), *host, "disk");
-    check(other.base_in_kept_log(reach), *host, "kept log");
+    check(base_in_store(host->disk().contents().files, host->disk().lineage(), reach), *host,
+          "disk");
+    check(base_in_kept_log(other.files(), reach), *host, "kept log");
     check(other.base_in_shadow(reach), *host, "shadow");
   }
 }

@@ -26,8 +26,10 @@ class Keeping {
   // What a loss of power would leave, or without storage what the process has.
   const store::Holding& holding() const { return files().holding; }
   const std::shared_ptr<const GuestMemory>& image() const { return files().image; }
-  // Whether this machine has a whole commit from which that keeper's tail leads on.
-  bool fits(const Keeping& keeper) const;
+  // Whether this machine has a whole commit from which that tail leads on.
+  bool fits(const store::Holding& tail) const;
+  // The same for any later tail, by what it has now.
+  std::function<bool(const store::Holding&)> fits_as_now() const;
 
  private:
   using Image = std::shared_ptr<const GuestMemory>;
@@ -48,9 +50,10 @@ class Keeping {
   void take_truth();
   void send(const std::string& address, Buffer bytes);
   void audit() const;
-  // Each gives the image that the keeper's tail would be applied to, if it fits any.
-  std::optional<Buffer> base_on_disk(const store::Reach& reach) const;
-  std::optional<Buffer> base_in_kept_log(const store::Reach& reach) const;
+  std::vector<store::Position> way_back() const;
+  static bool has_base(const store::Holding& tail, const Disk::Contents& disk, uint64_t lineage,
+                       const std::vector<store::Position>& way_back, std::optional<Search>& last);
+  // The image that a tail would be applied to, if it fits any.
   std::optional<Buffer> base_in_shadow(const store::Reach& reach) const;
 
   World& world_;

@@ -81,23 +81,30 @@ Host* Oracle::holder(const replica::Member& member) const {
   return nullptr;
 }
 
-// A founder that has yet to be protected may have the only state.
-bool Oracle::can_recover() const {
-  const auto lives = [](const Host* host) { return host != nullptr && !host->is_spare(); };
-  // Until all three seats are taken, one that is lost leaves no majority.
-  const bool may_lose_one = was_protected_ || world_.scenario.weather != Weather::kOverlapping;
-  const bool has_majority = holders_.machines_robbed() <= (may_lose_one ? 1 : 0);
-  return lives(primary()) || (has_majority && (lives(backup()) || has_begun()));
+// Until all three seats are taken, one that is lost leaves no majority.
+bool Oracle::has_majority() const {
+  const bool may_lose_one = was_seated_ || world_.scenario.weather != Weather::kOverlapping;
+  return holders_.machines_robbed() <= (may_lose_one ? 1 : 0);
 }
 
-bool Oracle::is_protected() const {
-  auto says_so = [](const Host* host) { return host != nullptr && host->status().is_protected; };
-  // They take a moment to miss a seat.
+// A founder that has yet to release anything may have the only state.
+bool Oracle::can_recover() const {
+  const auto lives = [](const Host* host) { return host != nullptr && !host->is_spare(); };
+  return lives(primary()) || (has_majority() && (lives(backup()) || has_begun()));
+}
+
+bool Oracle::seats_are_taken() const {
   const auto is_taken = [&](const replica::Seat& seat) {
     const Host& host = *world_.hosts.at(seat.name.at(0) - 'a');
     return host.running() && host.has_seat(seat);
   };
-  return says_so(primary()) && says_so(backup()) && std::ranges::all_of(record_.seats, is_taken);
+  return record_.seats.size() == replica::kSeats && std::ranges::all_of(record_.seats, is_taken);
+}
+
+// They take a moment to miss a seat.
+bool Oracle::is_protected() const {
+  auto says_so = [](const Host* host) { return host != nullptr && host->status().is_protected; };
+  return says_so(primary()) && says_so(backup()) && seats_are_taken();
 }
 
 Duration Oracle::lead_of(Time stamp) const {
@@ -185,6 +192,7 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
   if (primary_changed && !exchanged) primary_since_epoch_ = record.epoch;
   switchovers_ += exchanged ? 1 : 0;
   if (primary_changed) holds_.excuse();
+  was_seated_ &= record.seats.size() == replica::kSeats;
   if (record_.backup && !record.backup && !recovers) check_reason(record);
   if (std::exchange(record_, record) != record) record_changed_at_ = world_.now();
   for (const auto& host : world_.hosts) {

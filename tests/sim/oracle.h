@@ -56,6 +56,7 @@ class Oracle {
     backup_knows_its_place_ = was_protected_ = true;
     holders_.on_protected();
   }
+  void watch_seats() { was_seated_ |= seats_are_taken(); }
   // It `restores` if it counts more restorations than what it overwrote, if anything.
   void on_new_record(const replica::Record& record, bool restores);
   void on_revival();
@@ -94,6 +95,10 @@ class Oracle {
   void note_window_shift(wire::Incarnation name, uint8_t shift) { window_shifts_[name] = shift; }
   // Before that it has said nothing, and may take an operator to start again.
   bool has_begun() const { return was_protected_ || has_released_after(0); }
+  // From now on the service outlasts the loss of any one machine.
+  bool may_lose_primary() const { return was_seated_ && has_begun(); }
+  // Faults have robbed no more machines than the seats can bear.
+  bool has_majority() const;
   // The service must come back with no operator.
   bool can_recover() const;
   // For when no inquiry is possible: the ledger of the last replica to speak.
@@ -118,6 +123,7 @@ class Oracle {
     bool predates_revival = false;
   };
 
+  bool seats_are_taken() const;
   Duration lead_of(Time stamp) const;
   Host* holder(const replica::Member& member) const;
   wire::Incarnation identify(const wire::Segment& segment, bool heeds_dialled_ack) const;
@@ -146,6 +152,7 @@ class Oracle {
   replica::Record record_;
   bool backup_knows_its_place_ = false;
   bool was_protected_ = false;
+  bool was_seated_ = false;  // all three, since the founding or the last revival
   std::vector<LedgerEntry> last_ledger_;
   uint64_t switchovers_ = 0;
   uint64_t revived_in_epoch_ = 0;

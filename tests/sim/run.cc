@@ -32,20 +32,11 @@ class Director {
 
   // Whether the run went through every phase.
   bool direct() {
-    if (!go_until("the faults were over", [&] { return world_.faults->over(); })) return false;
-    if (!go_until("the sickness was over",
-                  [&] { return world_.sickness->over() && world_.pair_rule->is_idle(); }))
+    Faults& faults = *world_.faults;
+    if (!go_until("the faults were over",
+                  [&] { return faults.over() || faults.only_lasting_are_left(); }))
       return false;
-    if (!go_until("the overload was over", [&] { return world_.overload->over(); })) return false;
-    Time calm_until = world_.now() + world_.random.up_to(calm() ? 3s : 500ms);
-    if (!go_until("time had passed", [&] { return world_.now() >= calm_until; })) return false;
-    // With the clients still at work, so that a join must succeed under load.
-    if (!go_until("the pair was protected again", [&] { return is_protected(); })) return false;
-    world_.winding_down = true;
-    if (!go_until("the clients had finished", [&] { return clients_finished(); })) return false;
-    world_.clients[0]->inquire();
-    if (!go_until("the inquiry was answered", [&] { return clients_finished(); })) return false;
-    world_.history->judge_by_inquiry();
+    if (!(faults.over() ? serve_after_healing() : serve_beside_faults())) return false;
     auto advised = [&] {
       return world_.oracle->has_revived() || world_.history->advices_are_complete();
     };
@@ -63,6 +54,40 @@ class Director {
 
  private:
   bool calm() const { return world_.scenario.weather == Weather::kCalm; }
+
+  bool serve_after_healing() {
+    if (!go_until("the sickness was over",
+                  [&] { return world_.sickness->over() && world_.pair_rule->is_idle(); }))
+      return false;
+    if (!go_until("the overload was over", [&] { return world_.overload->over(); })) return false;
+    if (!pass_up_to(calm() ? 3s : 500ms)) return false;
+    // With the clients still at work, so that a join must succeed under load.
+    return go_until("the pair was protected again", [&] { return is_protected(); }) &&
+           serve_to_the_end("the clients had finished", "the inquiry was answered");
+  }
+
+  // P8: the other two serve, though one machine stays faulty.
+  bool serve_beside_faults() {
+    constexpr const char* kServed = "the other machines served beside one that stayed faulty";
+    if (!pass_up_to(3s) || !serve_to_the_end(kServed, kServed)) return false;
+    world_.count("runs that were served beside a lasting fault");
+    world_.faults->end_lasting();
+    return go_until("the faults were over", [&] { return world_.faults->over(); });
+  }
+
+  bool pass_up_to(Duration most) {
+    const Time until = world_.now() + world_.random.up_to(most);
+    return go_until("time had passed", [&] { return world_.now() >= until; });
+  }
+
+  bool serve_to_the_end(const char* finished, const char* answered) {
+    world_.winding_down = true;
+    if (!go_until(finished, [&] { return clients_finished(); })) return false;
+    world_.clients[0]->inquire();
+    if (!go_until(answered, [&] { return clients_finished(); })) return false;
+    world_.history->judge_by_inquiry();
+    return true;
+  }
 
   // False if the run is over, for better or worse.
   template <typename Condition>

@@ -139,12 +139,15 @@ struct Scenario {
   // The script's faults leave no need for a revival, and the operator gives the replicas time.
   bool needs_no_revival = false;
 
+  bool operator_is_hasty = false;
+
   // Only with single faults.
   bool awaits_spare = false;         // each comes once the spare is warm
   bool destroys_the_faulty = false;  // where the state must outlast that: see PairRule
 
   // Only with overlapping faults: they all befall this machine, and no operator helps.
   std::optional<size_t> only_faulty;
+  bool faults_may_last = false;  // until the other machines have served the clients to the end
 
   // Only in an overload.
   std::optional<Strain> strain;

@@ -59,6 +59,11 @@ KeptStatus Keeping::kept_status() const {
   return status;
 }
 
+std::vector<Position> Keeping::way_back() const {
+  const std::lock_guard lock(mutex_);
+  return way_back_;
+}
+
 bool Keeping::shadow_fits(const Holding& tail) const {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(way_back_, [&](const Position& each) { return tail.reach.has(each); });

@@ -45,6 +45,7 @@ class Keeping {
   void stop_keeping() { sender_.stop(); }
   void grow_tail(bool grows) { sender_.grow(grows); }
   KeptStatus kept_status() const;
+  std::vector<Position> way_back() const;  // the commits that the shadow can become again
   bool shadow_fits(const Holding& tail) const;
   void survey_keeper(const std::string& address, const Holding& holding);
   std::optional<Found> keeper_found() const;
