@@ -14,7 +14,7 @@ from typing import NamedTuple
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 
 from audit import BUILD
-from audit.deaths import SICKNESSES, UNTIL_DEATH
+from audit.deaths import SICKNESSES, UNTIL_DEATH, figures_of
 from audit.faults import FOR_AGES, FOR_LONG, LONG_OUTAGE, MIDWAY, OUTAGE, SWITCHOVER, TWO_KILLS
 from audit.go import run_go_trial
 from audit.names import JUDGED_BY_NAMES, run_names_trial
@@ -57,7 +57,11 @@ KILLS = [f"kill {role}{UNTIL_DEATH}" for role in ("primary", "backup")]
 
 HEARING, FAST = "--both-hear", "--timing fast"
 WARM, CORES = "--spares 1 --fill", "--cores 3 --threads 3"
-COMBINED = f"{HEARING} {FAST} {WARM} {CORES}"
+COLD = "--set machine.warm_spare=false"
+# The pair can be protected again while a machine stays away only if the keeper is a fourth.
+FOURTH = "--keeper"
+THIRD_SEATS = {"": WARM, "-cold": f"{WARM} {COLD}", "-keeper": "--fill"}
+COMBINED = f"{HEARING} {FAST} {WARM} {FOURTH} {CORES}"
 # Only on such a link does a resync have a window, or get throttled.
 THIN_LINK = "--link-rtt 1.4 --link-mbit 2000"
 TIGHT = "--link-rtt 2 --machine-pps 200000"
@@ -89,7 +93,7 @@ class Trial(NamedTuple):
     @property
     def warms(self):
         """Whether each fault waits for the spare to be warm."""
-        return WARM in self.options
+        return WARM in self.options and COLD not in self.options
 
 
 def around(outage, job):
@@ -116,7 +120,7 @@ TRIALS = {
     "hearing-downloads": Trial("edge", TAKEOVERS, f"{HEARING} {FAST} --link-rtt 2"),
     "lossy-uploads": Trial("edge", TAKEOVERS, f"{HEARING} --link-rtt 2", loss=0.01),
     "fast": Trial("authorizer", BRIEF + [OUTAGE], FAST),
-    "warm": Trial("authorizer", WITH_SPARE, f"{WARM} --churn 20 --churn-from local"),
+    "warm": Trial("authorizer", WITH_SPARE, f"{WARM} {FOURTH} --churn 20 --churn-from local"),
     "cores": Trial("authorizer", TAKEOVERS, CORES),
     "cores-lasting": Trial("authorizer", LASTING + OF_CORES + [OUTAGE], CORES, job=DIALLING_JOB),
     "cores-brief": Trial("authorizer", BRIEF + [f"{fault} briefly" for fault in OF_CORES], CORES),
@@ -130,7 +134,7 @@ TRIALS = {
     "combined": Trial("authorizer", OF_ALL_KINDS + [OUTAGE], COMBINED, job=DIALLING_JOB),
     "power": Trial("authorizer", CUTS),
     "log": Trial("authorizer", CUTS + CUTS[:1] * 4, LOGGING),
-    "deaths": Trial("authorizer", SICKNESSES, WARM, kill_stall_ms=400),
+    **{f"deaths{seat}": Trial("authorizer", SICKNESSES, third, kill_stall_ms=400) for seat, third in THIRD_SEATS.items()},
     **{style: Trial(style, FEW) for style in ("blocking", "poll", "select", "edge")},
     **{
         bug: Trial(guest, faults, f"--plant {bug} --link-rtt 10", promise)
@@ -201,7 +205,8 @@ TRIALS |= {
 }
 TRIALS["main-power"] = Trial("authorizer", CUTS[:1] * 3, "--fill", job=MAIN_JOB)
 TRIALS |= {
-    f"main-deaths{name}": Trial("authorizer", faults, f"{WARM} {options}", job=MAIN_JOB, kill_stall_ms=most)
+    f"main-deaths{name}{seat}": Trial("authorizer", faults, f"{third} {options}", job=MAIN_JOB, kill_stall_ms=most)
+    for seat, third in THIRD_SEATS.items()
     for name, faults, options, most in (
         ("", SICKNESSES * 3 + KILLS * 7, "", 400),
         ("-in-memory", SICKNESSES * 3 + KILLS * 7, "--storage none", 400),
@@ -212,17 +217,18 @@ TRIALS["main-outage"] = around(OUTAGE, MAIN_JOB)
 TRIALS["main-warm"] = Trial(
     "authorizer",
     [TWO_KILLS, "kill backup", "kill spare"],
-    f"{WARM} --link-mbit 2000",
+    f"{WARM} {FOURTH} --link-mbit 2000",
     job=MAIN_JOB,
     image_crosses_in_s=4 * 2**30 * 8 / 2000e6,
 )
 
 
-def run(seed, name):
+def run(seed, most_faults, name):
     trial, verdict, folder = TRIALS[name], Verdict(), os.path.join(BUILD, "audit", name)
     shutil.rmtree(folder, ignore_errors=True)
     random.seed(f"{seed} {name}")  # so its draws don't depend on which other trials run
     faults = random.sample(trial.faults, len(trial.faults)) if trial.shuffled else trial.faults
+    faults = faults[:most_faults]
     offset_s = time.time() - time.monotonic()
     try:
         runner = run_names_trial if name in NAMES else run_go_trial if name in GO else run_trial
@@ -234,7 +240,7 @@ def run(seed, name):
     if step_s := round(time.time() - time.monotonic() - offset_s):  # It excuses nothing.
         verdict.count("seconds by which the host's clock was stepped", step_s)
     print(f"\n{name}{' (planted)' if trial.must_break else ''}, seed {seed}: {verdict}", flush=True)
-    return dict(verdict.complaints)
+    return verdict
 
 
 def is_caught(name, complaints):
@@ -250,6 +256,7 @@ def main():
     parser.add_argument("trials", nargs="*", metavar="TRIAL", help=" ".join(TRIALS))
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the faults")
     parser.add_argument("--at-once", type=int, help="trials; by default, as the cores allow")
+    parser.add_argument("--faults", type=int, metavar="N", help="only the first N of each trial's")
     arguments = parser.parse_args()
     names = [each for name in arguments.trials or USUAL for each in GROUPS.get(name, [name])]
     if unknown := set(names) - set(TRIALS):
@@ -257,7 +264,8 @@ def main():
     print(f"To draw the same faults again: --seed {arguments.seed}", flush=True)
     at_once = len(os.sched_getaffinity(0)) // CORES_FOR_TRIAL if set(names) <= set(SMALL) else 1
     with ProcessPoolExecutor(arguments.at_once or max(1, at_once)) as pool:
-        broken = dict(zip(names, pool.map(functools.partial(run, arguments.seed), names)))
+        verdicts = dict(zip(names, pool.map(functools.partial(run, arguments.seed, arguments.faults), names)))
+    broken = {name: dict(verdict.complaints) for name, verdict in verdicts.items()}
 
     print(f"\nThe records are in {os.path.join(BUILD, 'audit')}.")
     bugs = [name for name in names if TRIALS[name].must_break]
@@ -267,10 +275,15 @@ def main():
     for promise, words in PROMISES.items() if real else ():
         if promise == "P7" and not any(set(TRIALS[name].faults) & set(CUTS) for name in real):
             continue
+        if promise == "P8" and not any(verdicts[name].counts[promise] for name in real):
+            continue
         if promise not in JUDGED_BY_NAMES and set(real) <= set(NAMES | GO):
             continue
         where = [name for name in real if promise in broken[name]]
         print(f"{promise} {'BROKEN in ' + ', '.join(where) if where else 'held'}: {words}")
+    for name in real:
+        if verdicts[name].counts["deaths"]:
+            print(f"{name}: {figures_of(verdicts[name])}")
     return 1 if missed or any(broken[name] for name in real) else 0
 
 

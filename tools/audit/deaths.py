@@ -11,6 +11,7 @@ from audit.verdict import Verdict
 Status = dict[str, Any]
 
 UNTIL_DEATH = " until death"
+RELEASED_ALONE = "bytes released alone"
 LONGEST_SICKNESS_S, DEAD_FOR_S = 4, 2.3
 ANYBODYS = ("kill", "pause", "cut", "slow", "crowd", "slow-disk")
 A_REPLICAS = ("kill-guest", "pause-guest", "mute")
@@ -29,11 +30,11 @@ SICKNESSES = [
 ]
 
 
-def _check_nothing_left_alone(folder: str, fault: str, before: Status, verdict: Verdict) -> None:
-    for name, its in status_of(folder)["machines"].items():
-        count = "released_alone_bytes_total"
-        alone = its[count] - (before["machines"][name] or {}).get(count, 0) if its else 0
-        verdict.check("P4", alone <= 0, f"{name} released {alone} bytes alone, after {fault}")
+def _released_alone(folder: str, before: Status) -> dict[str, int]:
+    """By each machine that answers, since `before`."""
+    count = "released_alone_bytes_total"
+    now = {name: its[count] for name, its in status_of(folder)["machines"].items() if its}
+    return {name: max(0, total - (before["machines"][name] or {}).get(count, 0)) for name, total in now.items()}
 
 
 def sicken_and_kill(folder: str, fault: str, before: Status, verdict: Verdict, spans: Spans) -> str:
@@ -42,16 +43,21 @@ def sicken_and_kill(folder: str, fault: str, before: Status, verdict: Verdict, s
     # Each attempt to pair may move the address, and so may the death.
     spans.successions.append((time.time(), 4))
     spans.strikes.append(time.time())
+    if victim in before["keepers"] and action == "slow":
+        action = "crowd"  # It has no guest to slow.
+    alone: dict[str, int] = {}
     if action == "kill":
         spans.plain_kills.append(time.time())
     else:
         output_of(lab("fault", folder, action, target if target in OF_NETWORK else victim))
         time.sleep(random.uniform(0, LONGEST_SICKNESS_S))
-        _check_nothing_left_alone(folder, fault, before, verdict)
+        alone = _released_alone(folder, before)
         spans.strikes.append(time.time())
     output_of(lab("fault", folder, "kill", victim))
     time.sleep(DEAD_FOR_S)
-    _check_nothing_left_alone(folder, fault, before, verdict)
+    for name, released in (alone | _released_alone(folder, before)).items():
+        verdict.check("P8", not released, f"{name} released {released} bytes alone, after {fault}")
+        verdict.count(RELEASED_ALONE, released)
     for undoing in ("resume", "heal", "restart"):
         output_of(lab("fault", folder, undoing))
     verdict.count("deaths")
@@ -66,3 +72,11 @@ def judge_kills(timeline: str, spans: Spans, most_stall_ms: float, verdict: Verd
         stall_ms = max((wait for began, wait in rows if at - 0.1 <= began <= at + DEAD_FOR_S), default=0)
         verdict.check("P3", 0 < stall_ms <= most_stall_ms, f"the kill at {at:.3f} stalled clients for {stall_ms} ms")
         verdict.longest_stall_s["a kill"] = max(verdict.longest_stall_s["a kill"], stall_ms / 1000)
+
+
+def figures_of(verdict: Verdict) -> str:
+    stalls_s = verdict.longest_stall_s
+    return (
+        f"{verdict.counts['deaths']} deaths, {verdict.counts[RELEASED_ALONE]} {RELEASED_ALONE}, "
+        f"longest stall {max(stalls_s.values(), default=0) * 1000:.0f} ms, at a plain kill {stalls_s['a kill'] * 1000:.0f} ms"
+    )

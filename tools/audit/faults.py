@@ -82,8 +82,8 @@ def await_warm_spare(folder, verdict):
 
 def machine_named(target, status):
     """Faults are given by name, since roles may change meanwhile."""
-    if target == "spare":
-        return min(set(status["machines"]) - {status["primary"], status["backup"]})
+    if target == "spare":  # or the keeper, if the third seat is one
+        return min({*status["machines"], *status["keepers"]} - {status["primary"], status["backup"]})
     return status.get(target, target)
 
 

@@ -10,6 +10,7 @@ PROMISES = {
     "P5": "never two speakers, and none without a lease",
     "P6": "right answers and protection after every fault",
     "P7": "every answer outlasts a power cut, and the service returns by itself",
+    "P8": "no answer that only one machine holds",
 }
 COMPLAINTS_SHOWN = 3
 

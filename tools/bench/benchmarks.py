@@ -259,7 +259,7 @@ BENCHMARKS = {
     "warm-spare": Benchmark(
         "a full guest and a spare at 2000 Mbit/s, and two primaries killed 2 s apart",
         spares.two_losses,
-        THIN | {"fill": True, "spares": 1},
+        THIN | {"fill": True, "spares": 1, "keeper": True},
         targets={"warm_after_s": 60, "protected_after_s": 1.5, "second_kill_s": 2.1},
     ),
     "spare-failover": Benchmark(

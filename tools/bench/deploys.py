@@ -78,7 +78,7 @@ def release_day(run: Any) -> dict[str, Any]:
         before = lab.status()
         began_ms["kill"] = time.time() * 1000
         lab.kill("primary")
-        after = lab.wait_protected(REJOIN_LIMIT_S)
+        after = lab.wait_paired(REJOIN_LIMIT_S)
         time.sleep(PAUSE_S)
     return _figures(run, began_ms, [before, after])
 

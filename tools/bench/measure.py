@@ -41,6 +41,7 @@ def _parse(arguments):
         parser.add_argument("--" + name.replace("_", "-"), metavar="X")
     parser.add_argument("--fill", action="store_true", default=None)
     parser.add_argument("--both-hear", action="store_true", default=None)
+    parser.add_argument("--keeper", action="store_true", default=None)
     parser.add_argument("--routed", action="store_true", default=None)
     parser.add_argument("--set", action="append", metavar="SECTION.KEY=VALUE")
     parser.add_argument("--load", action="append", default=[], metavar="OPTION=VALUE")
@@ -56,7 +57,7 @@ def _settings(given, benchmark):
     def overrides(*names):
         return {name: value for name in names if (value := getattr(given, name)) is not None}
 
-    lab = MAIN_LAB | benchmark.lab | overrides(*LAB_OPTIONS, "fill", "both_hear", "routed")
+    lab = MAIN_LAB | benchmark.lab | overrides(*LAB_OPTIONS, "fill", "both_hear", "routed", "keeper")
     if given.set:
         lab["set"] = [*lab.get("set", []), *given.set]
     load = MAIN_LOAD | benchmark.load | overrides(*LOAD_OPTIONS)
