@@ -22,7 +22,7 @@ Otherwise the tail moves on every 25 ms (`roles/primary_storage.cc:129`), and ea
 
 ### 2. A primary that reaches only etcd keeps every recovery away
 
-`roles/recovery.cc:42`, `roles/primary_authority.cc:19`. Sure.
+**[Fixed](when-a-service-is-down.md),** after a test had shown it. `roles/recovery.cc:42`, `roles/primary_authority.cc:19`. Sure.
 
 A recovery that is not urgent waits until nobody writes the record. A lone primary writes it every 100 ms, even when no seat backs it and it can't answer.
 
@@ -36,7 +36,7 @@ A recovery that is not urgent waits until nobody writes the record. A lone prima
 
 ### 3. A standby whose enrolment lands late waits for itself
 
-`roles/node.cc:96`, `seats/voting.cc:144`, `roles/standby.cc:44`. Sure of the state. The race is one write to etcd wide.
+**[Fixed](a-late-enrolment.md),** after a test had shown it. `roles/node.cc:96`, `seats/voting.cc:144`, `roles/standby.cc:44`. Sure of the state. The race is one write to etcd wide.
 
 1. P has put L out. L joins again, and confirms. P sends the swap that enrols it, and dies.
 2. L sees the link close and asks etcd, ahead of that write. It is not enrolled, so it is a `Standby` again (`roles/backup_authority.cc:124`).
@@ -49,7 +49,7 @@ The others hear a backup, so none recovers, not even P after a restart. `serve-a
 
 ### 4. The same race with a spare, without storage, gives the state up
 
-`roles/backup_authority.cc:124`, `roles/standby.cc:40`, `roles/recovery.cc:39`. Sure.
+**[Fixed](a-late-enrolment.md),** after a test had shown it. `roles/backup_authority.cc:124`, `roles/standby.cc:40`, `roles/recovery.cc:39`. Sure.
 
 1. P has put L out, and S has joined. P sends the enrolment, and is destroyed.
 2. S asks etcd first, and throws its guest away. Then the write lands.

@@ -3,6 +3,7 @@
 
 #include "protocol/flow/tuning.h"
 #include "protocol/roles/backup.h"
+#include "protocol/roles/standby.h"
 
 namespace abreast::replica {
 
@@ -140,13 +141,12 @@ void Backup::exchange_places() {
   session.swap(session.exchanged());
 }
 
-// It keeps its guest for as long as the record counts on that. A guest that is stopped may run
+// It keeps its guest for as long as the service may need that. A guest that is stopped may run
 // again. One that has kept a standby from joining makes way for another, if the disk has its state.
 void Backup::step_aside(const std::string& why) {
-  const Record& record = replica_.session->record();
   const bool makes_way = guest_was_stopped_ && heartbeat_.enrolled == 0 &&
                          switched_over_at_ == Time::min() && replica_.settings.stores;
-  if (!record.stands_by(replica_.self) || unlike_twin_ || makes_way) {
+  if (!Standby::has_place(replica_) || unlike_twin_ || makes_way) {
     replica_.guest_has_never_run = installer_.confirmed() == 0 && !guest_was_stopped_;
     return become(RoleName::kSpare, why);
   }

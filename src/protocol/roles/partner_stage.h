@@ -12,7 +12,7 @@ enum class PartnerStage {
   kCutting,    // its first cut has been issued, and the guest has yet to park there
   kReleasing,  // that is captured, so all output goes to the joiner to release
   kInstalled,  // by its own word. Only now does it know that it is a twin
-  kEnrolled,   // the record names it, so it counts as a holder and may take over
+  kEnrolled,   // the record names it, and it knows that. So it counts as a holder
   kPaused,     // a switchover's last cut has been issued
   kDemoted,    // and confirmed, and this replica has fallen silent
 };

@@ -117,7 +117,9 @@ void Primary::keep_joiner() {
 }
 
 void Primary::keep_backup() {
-  if (stage_ == PartnerStage::kInstalled) enter(PartnerStage::kEnrolled);
+  // It may have given its guest up before it saw the record.
+  if (stage_ == PartnerStage::kInstalled && replica_.seats.table().holder_of(Place::kBackup))
+    enter(PartnerStage::kEnrolled);
   std::optional<std::string> fault = peer_fault();
   if (!fault) peer_->is_overdue() ? session_.prepare_to_swap() : session_.never_mind();
   // A sick primary still asks, to learn soon that it has been replaced.

@@ -314,8 +314,8 @@ Obstacle Primary::obstacle() const {
 }
 
 bool Primary::is_in_step() const {
-  return serving() && session_.record().backup && !session_.swapping() && !peer_fault() &&
-         health() == Health::kHealthy;
+  return serving() && session_.record().backup && stage_ >= PartnerStage::kEnrolled &&
+         !session_.swapping() && !peer_fault() && health() == Health::kHealthy;
 }
 
 void Primary::describe(Status& status) const {

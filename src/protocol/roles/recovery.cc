@@ -31,16 +31,34 @@ bool is_same_plan(const store::LoadPlan& one, const store::LoadPlan& other) {
 
 }  // namespace
 
-// Without storage a pair's answers are in its guests alone.
+// Without storage a pair's answers are in its guests alone, and the floor then lies beyond each
+// commit.
 bool Recovery::service_is_down() const {
   if (!record_ || record_->epoch == 0 || version_ < 0) return false;
   if (is_urgent_) return true;
-  const bool may_be_stored =
-      replica_.settings.stores || !record_->disks.empty() || (!record_->backup && source_);
+  const Table table = seats_.table();
+  const bool may_be_stored = replica_.settings.stores || !record_->disks.empty() ||
+                             (source_ && (!record_->backup || source_->position >= table.floor()));
+  return may_be_stored && (seats_have_lost_primary() || record_is_abandoned());
+}
+
+// The vote is the guard, so it is no matter who writes to the arbiter. But if no machine could
+// serve, the only way on is to go on trying to join that primary.
+bool Recovery::seats_have_lost_primary() const {
+  const Table table = seats_.table();
+  const auto offers = [&](const Seat& seat) {
+    const Word* word = table.is_own(seat) ? &table.own : table.sitting_in(seat);
+    return word != nullptr && word->stock.offer != store::Position{};
+  };
+  return clocks_.awake > primary_known_at_ + kSeatIsSilentAfter &&
+         std::ranges::any_of(table.record.seats, offers);
+}
+
+// For a machine that hears no second seat, or has none.
+bool Recovery::record_is_abandoned() const {
   const Duration silence =
       std::max(kLeastSilence, kTouchesMissed * replica_.settings.touch_interval);
-  return may_be_stored && read_at_ > written_at_ + silence &&
-         seats_.table().holder_of(Place::kPrimary) == nullptr &&
+  return read_at_ > written_at_ + silence && seats_.table().holder_of(Place::kPrimary) == nullptr &&
          seats_.table().holder_of(Place::kBackup) == nullptr;
 }
 
@@ -61,6 +79,7 @@ void Recovery::follow_record() {
   if (is_under_way()) return fail(kHasGoneOn);
   const bool is_new = !record_ || record_->lineage != latest->lineage;
   record_ = latest;
+  primary_known_at_ = clocks_.awake;
   if (!is_new) return;
   found_.reset();
   source_.reset();
@@ -90,6 +109,7 @@ void Recovery::testify(Testimony& testimony) const {
 
 void Recovery::advance() {
   follow_record();
+  if (!seats_.primary_is_lost() || !seats_.hears_second()) primary_known_at_ = clocks_.awake;
   if (step_ <= Step::kReady) watch();
   watch_load();
   if (RollForward* under_way = replay()) {

@@ -32,7 +32,7 @@ class Recovery {
   bool is_urgent() const { return is_urgent_; }
   Step step() const { return step_; }
   bool is_under_way() const { return step_ > Step::kReady; }
-  // Something may be stored, no replica is heard, and none is writing the record.
+  // Something may be stored, and no replica is known to be well.
   bool service_is_down() const;
   // What it waits for, or why it has failed.
   const std::string& note() const { return note_; }
@@ -67,6 +67,8 @@ class Recovery {
     std::optional<ServiceDescription> service;
   };
 
+  bool seats_have_lost_primary() const;
+  bool record_is_abandoned() const;
   void follow_record();
   void watch();
   void look_at_disk();
@@ -111,6 +113,8 @@ class Recovery {
   int64_t version_ = -1;
   Time written_at_{};  // when those two were first seen
   Time read_at_{};     // and last
+  // When the record was new, or the seats last could not agree that its primary is lost.
+  Time primary_known_at_ = clocks_.awake;
 
   Time opened_at_{};  // by the awake clock
   std::optional<store::Found> found_;

@@ -104,11 +104,20 @@ Time Spare::advance() {
 bool Spare::may_end() const {
   if (came_with_state_ || replica_.seats.is_relied_on()) return false;
   if (replica_.settings.stores) return true;
-  return !recovery_.is_under_way() && !recovery_.needs_shadow() &&
-         std::ranges::none_of(replica_.seats.others(), [&](const OtherSeat& seat) {
-           return !seat.tail.is_empty() && !seat.tail.is_whole &&
-                  replica_.environment.shadow_fits(seat.tail) && !(record_ && record_->backup);
-         });
+  return !recovery_.is_under_way() && !recovery_.needs_shadow() && !shadow_is_base();
+}
+
+// Of a tail that has all that was cleared. That may be so though the record has a backup, if that
+// has given its guest up before it saw the record.
+bool Spare::shadow_is_base() const {
+  if (!replica_.seats.record()) return false;
+  const Table table = replica_.seats.table();
+  const auto builds_on_it = [&](const store::Holding& tail) {
+    return !tail.is_empty() && !tail.is_whole && tail.last() >= table.floor() &&
+           replica_.environment.shadow_fits(tail);
+  };
+  return builds_on_it(table.own.stock.tail) ||
+         std::ranges::any_of(replica_.seats.others(), builds_on_it, &OtherSeat::tail);
 }
 
 bool Spare::is_fed_without_arbiter() const {
@@ -278,7 +287,8 @@ void Spare::look_for_feed(const Record& record) {
   if (call_ || record.primary.name == name || backup.name == name) return;
   if (may_be_fed && replica_.clocks.now >= next_feed_dial_) dial(backup.address, backup);
   // It kept what it had as a replica, to take its place again sooner. Now another has that.
-  if (!replica_.settings.warm_spare && !std::exchange(shadow_is_discarded_, true))
+  if (!replica_.settings.warm_spare && !shadow_is_base() &&
+      !std::exchange(shadow_is_discarded_, true))
     replica_.environment.discard_shadow();
 }
 

@@ -56,6 +56,7 @@ class Spare : public Role {
 
   Duration read_every() const;
   void read_record();
+  bool shadow_is_base() const;
   bool is_fed_without_arbiter() const;
   void forget_void_permit(const Record& record);
   bool hears_other_history(const Record& record) const;

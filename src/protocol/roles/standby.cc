@@ -16,6 +16,15 @@ constexpr Duration kLivingSpareGoesFirstFor = 10s;
 
 }  // namespace
 
+// Once a commit of the epoch has been cleared, a joiner's guest can win no vote, and none needs it.
+bool Standby::has_place(const Replica& replica) {
+  const ArbiterSession& session = replica.session.value();
+  const Record& record = session.record();
+  const store::Position joined{record.restoration, record.epoch, 0};
+  return record.names(replica.self) ||
+         (!record.backup && session.state() == joined && replica.seats.table().floor() <= joined);
+}
+
 Standby::Standby(Replica& replica)
     : Role(replica),
       guest_(replica.kept_guest ? replica.guest.emplace(std::move(*replica.kept_guest))
@@ -34,10 +43,11 @@ Time Standby::advance() {
   const Time now = replica_.clocks.now;
   const Record& record = session_.record();
   guest_.pump();
+  if (!is_enrolled()) unenrolled_at_ = replica_.clocks.awake;
   if (record.primary == replica_.self) {
     become(RoleName::kPrimary,
            fmt::format("Taking over in epoch {}: {}.", record.epoch, record.reason));
-  } else if (!record.names(replica_.self)) {
+  } else if (!has_place(replica_)) {
     if (record.backup) replica_.other_spare_fed_at = Time::min();  // that one has its place now
     become(RoleName::kSpare,
            fmt::format("{} has gone on without this replica.", record.primary.name));
@@ -54,13 +64,17 @@ Time Standby::advance() {
   return std::min(replica_.health.gateway_probe.probe(), now + replica_.settings.heartbeat);
 }
 
-// The news of the record may come ahead of the winner's own word.
+// The news of the record may come ahead of the winner's own word. One that was enrolled just as it
+// gave up a join is a backup without a link, and a primary that is well puts it out at once.
 bool Standby::winner_is_silent() const {
+  if (is_enrolled()) {
+    return replica_.seats.table().holder_of(Place::kPrimary) == nullptr ||
+           replica_.clocks.awake > unenrolled_at_ + kSeatIsSilentAfter;
+  }
   return replica_.seats.primary_is_lost() &&
          replica_.clocks.now > session_.epoch_began_at() + kSeatIsSilentAfter;
 }
 
-// The record may name it as the backup, if it was enrolled just as it gave up a join.
 void Standby::claim() {
   if (session_.swapping() || !session_.arbiter_answers()) return;
   session_.swap(replica_.eviction("the primary was silent"));

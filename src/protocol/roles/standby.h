@@ -1,6 +1,9 @@
 // The loser: a replica that has been put out. The verdict may have been wrong, so it keeps its
 // guest and its shadow until the record has a backup again, and tries to be that backup itself.
 //
+// A joiner that has caught up and then lost its link stands by too. The record may yet name it, and
+// the loser then gives up its guest.
+//
 // If the winner dies first, it claims the service. Whether its guest still has all that clients
 // were told is for the seats' votes to say, and for no timer here.
 #pragma once
@@ -11,7 +14,9 @@ namespace abreast::replica {
 
 class Standby : public Role {
  public:
-  // The session's record names this replica as the standby, and no install is under way.
+  // Of a replica that is not the primary, and has no link to that.
+  static bool has_place(const Replica& replica);
+  // No install may be under way.
   explicit Standby(Replica& replica);
 
   Time advance() override;
@@ -28,6 +33,7 @@ class Standby : public Role {
 
  private:
   bool winner_is_silent() const;
+  bool is_enrolled() const { return session_.record().backup == replica_.self; }
   void claim();
   void catch_up();
   bool may_rejoin() const;
@@ -46,7 +52,8 @@ class Standby : public Role {
   ArbiterSession& session_;
   bool is_calling_ = false;
   Time dialled_at_ = Time::min();
-  std::optional<Time> parking_since_;  // by the awake clock
+  Time unenrolled_at_ = replica_.clocks.awake;  // when it last was
+  std::optional<Time> parking_since_;           // by the awake clock
 };
 
 }  // namespace abreast::replica

@@ -199,6 +199,72 @@ TEST_F(StandbyTest, APrimaryThatLearnsLateOfItsEvictionIsPairedWithAgain) {
   EXPECT_EQ(b().status().released_alone_bytes, 0U);
 }
 
+class LateEnrolment : public StandbyTest {
+ protected:
+  // A has asked for that, and the arbiter has yet to get the request.
+  void hold_enrolment() {
+    const auto enrols = [](const ArbiterRequest& request) {
+      return decode_record(request.next).value_or(Record{}).backup.has_value();
+    };
+    ASSERT_TRUE(pair.run_until([&] { return std::ranges::any_of(a().requests, enrols); }, 5s));
+    enrolment = *std::ranges::find_if(a().requests, enrols);
+  }
+  // The keeper gets no commit, so only the guests have the last answer.
+  void join_as_spare() {
+    start(Warmth::kNone);
+    a().tail_held = true;
+    pair.restart('B');
+    ASSERT_TRUE(comes_to_stand_by("B"));
+    hold_enrolment();
+  }
+  void lose_primary() {
+    pair.kill('A');
+    b().node().on_link_down("it was closed");
+    ASSERT_TRUE(pair.run_until([&] { return b().status().role != "joining"; }));
+  }
+  void expect_takeover() {
+    ASSERT_TRUE(pair.run_until([&] { return b().status().serving; })) << b().logged;
+    EXPECT_EQ(b().guests_started, 1);
+    EXPECT_LT(wait_for_answer(), 50ms);
+  }
+
+  ArbiterRequest enrolment;
+};
+
+TEST_F(LateEnrolment, AStandbyThatIsNamedAsTheBackupTakesOver) {
+  start(Warmth::kNone);
+  b().frozen = true;
+  ASSERT_TRUE(comes_to_stand_by("B"));
+  b().frozen = false;
+  hold_enrolment();
+  lose_primary();
+  pair.arbiter.answer(enrolment);
+  expect_takeover();
+}
+
+TEST_F(LateEnrolment, SoDoesASpareThatHasCaughtUp) {
+  join_as_spare();
+  lose_primary();
+  pair.arbiter.answer(enrolment);
+  expect_takeover();
+}
+
+TEST_F(LateEnrolment, EvenIfItIsNeverNamed) {
+  join_as_spare();
+  lose_primary();
+  expect_takeover();
+}
+
+TEST_F(LateEnrolment, OfAGuestThatHasGoneLeavesTheKeepersCommitsOfUse) {
+  join_as_spare();
+  const store::Position end = record().end_of_epoch();
+  b().node().on_guest_lost("was killed");
+  ASSERT_TRUE(pair.run_until([&] { return record().backup.has_value(); }));
+  ASSERT_TRUE(pair.run_until([&] { return !record().backup; }));
+  pair.run(50ms);
+  EXPECT_LT(c().node().seats().table().floor(), end);
+}
+
 class StandbyOfAPairThatPauses : public StandbyTest {
  protected:
   StandbyOfAPairThatPauses() : StandbyTest({.pause_when_alone = true}) {}

@@ -160,8 +160,9 @@ void Seats::compose(const Standing& standing) {
   stance.stores = settings_.stores;
   stance.is_leaving = standing.is_leaving;
   stance.hears_replica = record_ && !replica::primary_is_lost(table());
-  // A pair without disks releases what no commit has.
-  if (stance.is_replica() && record_->backup && record_->disks.empty())
+  // A pair without disks releases what no commit has, once the primary has heard its backup.
+  if (stance.is_replica() && record_->backup && record_->disks.empty() &&
+      table().holder_of(Place::kBackup) != nullptr)
     floor_ = std::max(floor_, record_->end_of_epoch());
   own_.stock.floor = floor_;
   own_.stock.log = standing.log;
