@@ -120,6 +120,10 @@ The last is the best bet, and was not kept. It makes an everyday update part the
 So it saves no state by itself, since to know of the loss doesn't bring the file back. It only warns, and also for each file that was read once and then cleared away from the backup first. The forced checkpoints could be avoided by a sign of its own in place of a setback, but the first three rows would be as they are. It was not kept.
 
 No rule is right in both of these runs. The server has read a file, which then goes from the backup alone, and the primary dies before the next request. In one run the file is a tariff and the disk has failed, so the survivor must be given a kept copy. In the other it is a permit which an operator is revoking, backup first, so Linux's `ENOENT` is the right answer and a kept copy a wrong one.
-Until the operator reaches the dead primary, which is never, the machines see the same. A file in a volume has neither trouble. `test_nor_one_that_has_lost_it_since_the_server_last_asked` is expected to fail.
+Until the operator reaches the dead primary, which is never, the machines see the same. A file in a volume has neither trouble.
+
+**What is promised instead.** The twins can know that they read different bytes, but not whose are right. So a file outside the volumes is what the serving machine has, and a takeover may seem to replace or remove it. One server on Linux meets the same when its file is damaged or removed, and loses as much:
+nothing that it has answered, unless it ends itself, and then [only what it had neither in a file nor in the store](a-servers-own-bug-costs-no-more-than-on-linux.md). The three tests that are marked with this bug demand that, that the status has named the folder, and that a volume ends the matter.
+The status names a folder once the server has opened a file there while serving. It doesn't name one in which the server has only listed, looked or been refused, nor one of code.
 
 **Tests.** [test_failing_disks.py](../tests/system/test_failing_disks.py); `Setback` in [answer_guard_test.cc](../src/protocol/guards/answer_guard_test.cc); the simulator's ailment "a failed disk", with `sim_catches_dying_primary_copied` and `sim_catches_failing_twin_protects`.

@@ -6,7 +6,9 @@ import time
 from pathlib import Path
 
 from lab.single_faults import wait_steady
+from support import own_bugs
 from support.faults import FaultTest
+from support.obliging import ask
 
 # For each line it adds the number in a file to a counter. If it can't, it drops the client, and exits a little later.
 SERVER = """
@@ -44,11 +46,16 @@ def count(connection):
 class FailingDisks(FaultTest):
     storage = "checkpoint"
 
-    def start(self, manner, **options):
+    def make_tariff(self):
         self.disk = self.enterContext(tempfile.TemporaryDirectory())
         os.chmod(self.disk, 0o755)
         self.tariff = Path(self.disk, "tariff")
         self.tariff.write_text("1")
+
+    def start(self, manner, has_volume=False, **options):
+        self.make_tariff()
+        if has_volume:
+            options["set"] = [f'guest.volumes=["{self.disk}"]']
         lab = self.start_lab(guest=["/usr/bin/python3", "-I", "-S", "-c", SERVER, str(self.tariff), manner], **options)
         client = self.connect(lab, port=7000)
         self.assertEqual(count(client), "1")
@@ -120,12 +127,30 @@ class FailingDisks(FaultTest):
         client.sendall(b".new\n")
         self.assertEqual(client.recv(100), b"11")
 
-    def test_nor_one_that_answers_with_an_error_after_reading_wrong_contents(self):
-        lab, client = self.start("carries on")
+    def assert_folder_is_named(self, lab):
+        self.assertIn(f"reads files in {self.disk} as", " ".join(lab.report(lab.status()["primary"], "status")["risks"]))
+
+    def test_one_that_answers_from_wrong_contents_and_exits_later_costs_what_one_server_would(self):  # bug 154
+        self.make_tariff()
+        lab = self.start_lab(guest=own_bugs.keeping_books())
+        client = self.connect(lab, timeout_s=20)
+        charge = f"pay(), open('{self.tariff}').read() == '1' or threading.Timer(2, os._exit, [1]).start()"
+        self.assertEqual(ask(client, charge), ((1, 1), True))
+        wait_steady(lab)
+        self.assert_folder_is_named(lab)
         self.garble_primarys_tariff(lab)
-        self.assertIn(answer := count(client), ("0", "2"))
-        with self.known_bug(154):
-            self.assertEqual(answer, "2")
+        self.assertEqual(ask(client, charge), ((2, 2), None))
+        lab.wait_for("the advice", lambda _: "`abreast restart`" in lab.log("a") + lab.log("b"), 30)
+        own_bugs.assert_restart_keeps(self, lab, 2)
+
+    def test_and_with_that_folder_as_a_volume_neither_disk_matters(self):  # bug 154
+        lab, client = self.start("carries on", has_volume=True)
+        self.assertNotIn("reads files in", lab.output_of("a", "status"))
+        self.tariff.write_text("?")
+        self.assertEqual(count(client), "2")
+        self.tariff.unlink()
+        lab.kill("primary")
+        self.assertEqual(count(client), "3")
 
     def test_a_backup_that_has_lost_a_file_is_no_protection_until_that_is_back(self):
         lab, client = self.start("goes on listening")
@@ -141,11 +166,14 @@ class FailingDisks(FaultTest):
         lab.kill("primary")
         self.assertEqual(count(client), "4")
 
-    def test_nor_one_that_has_lost_it_since_the_server_last_asked(self):
-        lab, _ = self.start("goes on listening")
-        self.spoil(lab, "backup")
-        with self.known_bug(154):
-            lab.wait_for("the loss to be noticed", lambda now: not now["protected"], 2)
+    def test_a_file_that_only_the_backup_has_lost_seems_removed_at_a_takeover_and_costs_no_state(self):  # bug 154
+        lab, client = self.start("carries on")
+        self.assert_folder_is_named(lab)
+        sick = self.spoil(lab, "backup")
+        self.assertEqual(lab.kill("primary")["primary"], sick)
+        self.assertEqual(count(client), "0")
+        self.assert_succeeds(lab.run_on(sick, ["umount", "--lazy", self.disk]))
+        self.assertEqual(count(client), "2")
 
     def test_a_file_that_both_machines_lose_costs_nothing(self):
         lab, client = self.start("carries on")

@@ -103,6 +103,8 @@ class Overload(FaultTest):
         lab = self.start_lab(set=["checkpoint.tracking=compare"], plant="old_runtime", storage=None, unprotected=True)
         status = lab.wait_for("the obstacle", lambda now: now["obstacle"] == "old_runtime", 30)
         self.assertEqual((status["serving"], status["protected"]), (True, False))
+        with self.load(lab, duration=0.5):
+            pass
         for words in status["note"], lab.output_of(status["primary"], "check"):
             self.assertIn("Run `abreast deploy`, or use a newer kernel", words)
 

@@ -33,9 +33,11 @@ class Threads(ServerTest):
         self.assertEqual(self.asker(lab)(f"make {path}"), "made")
         return path
 
-    def assert_restart_ends_hang(self, lab, path):
+    def assert_restart_ends_hang(self, lab, path, waiter):
         """A hang that has been copied over the sound twin costs no more than one server's would."""
+        self.assertEqual(select.select([waiter], [], [], 0.5)[0], [], "The server does not hang.")
         own_bugs.restart(lab)
+        self.assertRaises(ConnectionResetError, waiter.recv, 100)
         ask = self.asker(lab)
         self.assertEqual([ask(f"has {path}"), ask("sow"), ask("reap")], ["yes", "sow", "reap"])
 
@@ -119,8 +121,8 @@ class Threads(ServerTest):
         lab = self.start_threaded(mode="periodic")
         path, before = self.make_file(lab), lab.status()
         self.light_fuse(before, int(self.asker(lab)("fuse")))
-        self.connect(lab, port=PORT).sendall(b"oversleep\n")
-        self.assert_restart_ends_hang(lab, path)
+        (sleeper := self.connect(lab, port=PORT)).sendall(b"oversleep\n")
+        self.assert_restart_ends_hang(lab, path, sleeper)
 
     def test_there_a_primary_that_only_waits_for_another_client_stays(self):
         """Until the other comes, its guest does just what the last test's does."""
@@ -159,7 +161,7 @@ class Threads(ServerTest):
         ask("sow")
         lab.output_of(before["primary"], "switchover", "--yes")
         reaper.sendall(b"reap\n")
-        self.assert_restart_ends_hang(lab, path)
+        self.assert_restart_ends_hang(lab, path, reaper)
 
     def test_so_does_one_that_differing_answers_have_had_copied(self):
         lab = self.start_threaded()
@@ -169,7 +171,7 @@ class Threads(ServerTest):
         ask("sow")
         ask("lit")
         reaper.sendall(b"reap\n")
-        self.assert_restart_ends_hang(lab, path)
+        self.assert_restart_ends_hang(lab, path, reaper)
 
     def test_and_one_that_was_copied_for_a_path_that_a_program_has_made_too(self):
         lab = self.start_server(["tests/threaded_server"], storage=None)
@@ -180,7 +182,7 @@ class Threads(ServerTest):
         contested.touch()
         time.sleep(1.5)  # the guest looks once a second
         reaper.sendall(b"reap\n")
-        self.assert_restart_ends_hang(lab, path)
+        self.assert_restart_ends_hang(lab, path, reaper)
 
     def test_the_checkpoints_that_storage_takes_do_not_copy_such_a_thread(self):
         lab = self.start_server(["tests/threaded_server"], storage="checkpoint")
