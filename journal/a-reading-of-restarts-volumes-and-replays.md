@@ -96,4 +96,4 @@ After a takeover beside a slow etcd, `b5dafe61` marks its notice `outrun`: later
 
 ## Since the review
 
-1 is fixed, but has not been tried with a real build of `b5dafe61`. For 2 the question now warns, and for 3 to 7 the changelog or the manual has the step. The code of 2, 4, 5 and 8 is unchanged.
+1 is fixed, but has not been tried with a real build of `b5dafe61`. 2 is [refused](a-servers-own-bug-costs-no-more-than-on-linux.md#an-earlier-runtime), and 5 is [fixed](a-mount-hides-no-new-file.md). For 3, 4, 6 and 7 the changelog or the manual has the step. The code of 4, 6 and 8 is unchanged.

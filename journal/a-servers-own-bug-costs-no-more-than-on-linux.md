@@ -46,6 +46,19 @@ A server that has served nobody still ends its guest, so that a wrong command en
 
 With 578 MiB of cards, on four crowded cores for the whole lab, one restart took 0.8 s without storage and one 10.9 s with it, of which the load and the hand-over were about 2 s. The image was no larger afterwards.
 
+## In a fleet, and in `solo` mode
+
+Both were left out at first, since neither could deploy. So their guests ended with the server, and took its files.
+
+A fleet lacked only a release: its services had none of their own, and a restart now makes one from the primary's settings. Joiners follow it as they do a deploy's.
+`solo` mode lacked a checkpoint to go back to. It now takes one for the trial alone, and gives up the shadow and the tracking afterwards. To stream the files to a new guest, as from a disk, would need no copy, but a new server that can't start would then take them with it.
+The first build only stopped the saver's thread, so a second restart waited for ever for its checkpoint. The test restarts four times.
+
+## An earlier runtime
+
+A guest with the runtime of 0.2.0 or earlier streams no store, and tells the host nothing of its store until its server has ended. So whether a restart would lose anything can't be known, and it is refused without `--drop-store`.
+The command asks the primary for its runtime, which spares a running service the outage. The machine that has loaded the state refuses too. That covers a service that is down, a standing order and `guest.restart`, and needs neither a store nor a key where the command runs.
+
 ## Why the rest is a limit
 
 The claim: no system that runs an unmodified server can keep *all* of its memory and connections through these five, and go on serving.
@@ -63,6 +76,6 @@ The claim: no system that runs an unmodified server can keep *all* of its memory
 
 - Without storage, `SIGKILL` of both guests loses the files, as does a wild write that crashes the runtime of both. With storage they come from the disk.
 - A wild write can spoil a file's bytes unnoticed, since they are in the server's address space.
-- A fleet can't deploy, so it can't restart either, and nor can `solo` mode.
+- In `solo` mode a restart needs memory for a second copy of the image. Without it the files stay in the guest, and a volume's can be copied from the mount.
 - Without storage, a server that needs a peer's answer before it is ready can't be restarted, since no packet leaves during a trial.
-- A state keeps its runtime until a deploy, and an earlier one does none of this.
+- A state keeps its runtime until a deploy, and an earlier one does none of this. Such a state is upgraded only with storage, from which its files come back.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "daemon/loop/mount_advice.h"
 #include "daemon/loop/stray_signals.h"
 #include "daemon/mount/mount_loop.h"
 #include "daemon/mount/read_denier.h"
@@ -17,7 +18,7 @@ namespace abreast::cli {
 namespace {
 
 // A fleet's machine mounts the volumes of all its services, since it may be given any.
-std::vector<config::Config> services_with_volumes(const Target& target) {
+std::vector<config::Config> services_of(const Target& target) {
   std::vector<config::Config> services{target.load_any()};
   if (services.front().in_fleet()) {
     const std::set<std::string> names = config::list_services(services.front().fleet);
@@ -30,7 +31,6 @@ std::vector<config::Config> services_with_volumes(const Target& target) {
       }
     }
   }
-  std::erase_if(services, [](const config::Config& each) { return each.guest.volumes.empty(); });
   return services;
 }
 
@@ -56,9 +56,13 @@ void mount(const Target& target) {
   std::signal(SIGPIPE, SIG_IGN);
   or_throw(prctl(PR_SET_DUMPABLE, 0), "forbid core dumps");  // files pass through its memory
   umask(S_IWGRP | S_IWOTH);                                  // for the folders above a volume
-  const std::vector<config::Config> services = services_with_volumes(target);
+  const std::vector<config::Config> services = services_of(target);
   refuse_shared_paths(services);
-  std::list<daemon::MountLoop> loops(services.begin(), services.end());
+  std::list<daemon::MountLoop> loops;
+  for (const config::Config& service : services) {
+    if (!service.guest.volumes.empty()) loops.emplace_back(service);
+    daemon::cover_notes(service).note_mounted();
+  }
   if (loops.empty()) spdlog::info("guest.volumes names nothing to mount.");
   sd_notify(0, "READY=1");
   std::vector<std::jthread> threads;

@@ -4,10 +4,12 @@
 
 #include "cli/command.h"
 #include "cli/orders.h"
+#include "config/machine_memory.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/releases.h"
 #include "daemon/loop/restart_order.h"
 #include "daemon/loop/signs_of_life.h"
+#include "io/launch/old_runtimes/old_runtimes.h"
 #include "io/launch/program.h"
 
 namespace abreast::cli {
@@ -15,6 +17,7 @@ namespace {
 
 constexpr Duration kLookEvery = 200ms;
 constexpr Duration kDiskCatchesUpWithin = 10s;
+constexpr uint64_t kReserveIsOneIn = 10;  // parts of the machine's memory
 
 struct Options {
   bool confirmed = false;
@@ -79,6 +82,14 @@ bool has_restarted(const config::Config& config, const replica::Record& before) 
       "The replicas have not obeyed, so the order has been withdrawn. See `abreast status`.");
 }
 
+// This spares a running service the outage. The machine that loads the state has the last word.
+void refuse_to_drop_store(const config::Config& config, const replica::Record& record) {
+  const auto said = daemon::ask_machine(config, record.primary.address);
+  if (said && said->witness == record.primary && said->versions &&
+      !launch::runtime_with(said->versions->interface).keeps_store_in_restart)
+    throw Error(daemon::kRestartWouldDropStore);
+}
+
 void announce(const config::Config& config) {
   fmt::print("Restarting {}.\n", config.service.name);
   std::fflush(stdout);
@@ -94,16 +105,31 @@ void restart_from_disk(const config::Config& config, const Options& options) {
   }
 }
 
+// Solo mode has no shadow until now, and Linux would make room for one by killing the guest.
+void demand_room_for_copy(const nlohmann::json& status) {
+  const uint64_t image_bytes = status.at("image_bytes");
+  const guest::Gauge memory = config::machine_memory();
+  if (memory.has_room(image_bytes + memory.limit / kReserveIsOneIn)) return;
+  throw Error(
+      fmt::format("A restart needs {} MiB of free memory for a copy to go back to, so nothing was "
+                  "restarted. Give this machine more, or copy the volumes' files from the mount.",
+                  image_bytes >> 20));
+}
+
 // Without storage it is a deploy that doesn't ask the old server, and so is rolled back if it
 // fails.
 void restart_from_memory(const config::Config& config, const Options& options) {
   for (const Time end = Clock::now() + options.timeout_s * 1s;;
        std::this_thread::sleep_for(kLookEvery)) {
     const nlohmann::json status = ask(config, "status");
-    if (status.at("role") != "primary") {
+    if (status.at("role") != "primary" || status.at("service") != config.service.name) {
       throw Error(
           fmt::format("Without storage only the primary can restart the server. Run this on {}.",
                       present_record(config).primary.name));
+    }
+    if (config.service.mode == replica::Mode::kSolo) {
+      demand_room_for_copy(status);
+      break;
     }
     if (status.at("protected")) break;
     if (Clock::now() >= end)
@@ -127,10 +153,10 @@ void restart_from_memory(const config::Config& config, const Options& options) {
 
 void restart(const Target& target, const Options& options) {
   const config::Config config = target.load();
-  if (config.in_fleet()) throw Error("A fleet's services cannot be restarted.");
-  const bool is_stored = !present_record(config).disks.empty();
-  if (!is_stored && config.service.mode == replica::Mode::kSolo)
-    throw Error("A service in solo mode cannot be restarted.");
+  if (config.service.name.empty()) throw Error("Say which of the fleet's services, by --service.");
+  const replica::Record record = present_record(config);
+  const bool is_stored = !record.disks.empty();
+  if (is_stored && !options.choices.drops_store) refuse_to_drop_store(config, record);
   if (options.choices.as_configured) launch::open_program(config.guest.command.front());
   if (!options.confirmed) {
     fmt::print(stderr,
@@ -139,11 +165,6 @@ void restart(const Target& target, const Options& options) {
                config.service.name,
                options.choices.drops_store ? "" : " and what it has put in systemd's store",
                options.choices.drops_store ? "all its" : "its other");
-    if (!options.choices.drops_store) {
-      fmt::print(stderr,
-                 "If it has not been deployed or restarted since Abreast 0.2.0 or earlier ran it, "
-                 "it loses systemd's store too.\n");
-    }
     demand_service_name(config);
   }
   is_stored ? restart_from_disk(config, options) : restart_from_memory(config, options);
@@ -154,9 +175,9 @@ void restart(const Target& target, const Options& options) {
 
 void add_restart_command(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  CLI::App* command =
-      add_command(app, "restart", "Starts the server anew on its files, after a crash or a hang",
-                  [=](const Target& target) { restart(target, *options); });
+  CLI::App* command = add_service_command(
+      app, "restart", "Starts the server anew on its files, after a crash or a hang",
+      [=](const Target& target) { restart(target, *options); });
   command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name");
   // This undoes a deploy whose build can't run. It is off because the files may name an older build
   // by oversight. journal/bug-642-a-deployed-flaw-had-no-way-back.md

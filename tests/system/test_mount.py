@@ -8,6 +8,7 @@ import signal
 import socket
 import sqlite3
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from support import obliging, on_cores
 from support.capture import Capture
 from support.servers import Repeating
 from support.volumes import GUEST_USER, VolumeTest, run
+from test_upkeep import change_settings
 
 FAULT_TAKES_MS = 100  # the lab's own command
 LOCKING = """
@@ -432,6 +434,43 @@ class Outages(VolumeTest):
         self.assertEqual(self.shell("b", "cat rates"), "1.0")
         os.kill(mount, signal.SIGTERM)
         lab.wait_for("the advice", lambda _: "its mount has ended" in str(lab.report("b", "status")["advice"]))
+
+    def hides_no_file_of_a_volume_added_by(self, *command):
+        def mount_again(machine):
+            logged = self.enterContext(tempfile.NamedTemporaryFile("r"))
+            words = [os.path.join(lab.layout.scratch, "abreast"), "mount", lab.layout.configuration(machine)]
+            mount = self.enterContext(subprocess.Popen(lab.layout.on(machine, words), stderr=logged))
+            self.addCleanup(mount.kill)
+            lab.wait_for("the mount", lambda _: str(spool) in Path(logged.name).read_text())
+            return logged
+
+        spool = self.make_folder()
+        (spool / "early").write_text("1")
+        lab = self.start(storage=None)
+        for machine in "ab":
+            change_settings(lab, machine, "guest", volumes=[str(self.volume), str(spool)])
+        lab.command("abreast", "primary", *command, "--yes")
+        (spool / "late").write_text("2")  # on both machines' disks
+        lab.wait_protected(30)
+        for machine in "ab":
+            self.assertIn(f"The volume {spool} is not mounted", lab.output_of(machine, "status"))
+            log = mount_again(machine)
+            lab.wait_for("its name", lambda _: f"{spool}/late" in Path(log.name).read_text())
+            self.assertNotIn("early", log.read())
+            self.assertIn("not connected", self.try_shell(machine, f"echo 3 >{spool}/later").stderr)
+            self.assertIn("the mount would hide them", lab.output_of(machine, "status"))
+            self.shell(machine, "touch other-volumes-work")
+        self.shell("a", f"mv /run/abreast-disk{spool}/late .")
+        mount_again("a")
+        self.shell("a", f"mv late {spool}")
+        self.assertEqual(self.client()(f"[open('{spool}/' + name).read() for name in ('early', 'late')]"), ["1", "2"])
+        self.assertNotIn(f"The volume {spool}", lab.output_of("a", "status"))
+
+    def test_a_file_that_is_written_between_a_deploy_and_the_new_volumes_mount_is_not_hidden(self):
+        self.hides_no_file_of_a_volume_added_by("deploy", "--timeout", "20")
+
+    def test_nor_after_a_restart_as_configured(self):
+        self.hides_no_file_of_a_volume_added_by("restart", "--as-configured")
 
     def test_a_disk_that_is_mounted_late_does_not_hide_the_volume(self):  # bug 674
         lab = self.start(storage=None)

@@ -11,7 +11,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import test_fleet
 from lab import redis_server
+from lab.layout import SERVICE_PORT
 from lab.single_faults import wait_steady
 from load import iso8583
 from support import obliging, on_cores, own_bugs
@@ -150,7 +152,7 @@ class Restart(RestartTest):
     def test_a_state_that_crashes_by_itself_is_kept_until_the_operator_restarts_it(self):
         lab = self.start(obliging.COMMAND)
         client = self.plant_a_crash(lab)
-        lab.wait_for("four more crashes", lambda _: lab.log("a").count("`abreast restart`") >= 4, 60)
+        lab.wait_for("four more crashes", lambda _: max(lab.log(it).count("`abreast restart`") for it in "ab") >= 4, 60)
         self.assertNotIn("Starting the server anew", lab.log("a") + lab.log("b"))
         self.restart(lab)
         self.assert_reset(client)
@@ -221,6 +223,31 @@ class WithoutStorage(RestartTest):
         own_bugs.wait_until_ended(lab)
         own_bugs.assert_restart_keeps(self, lab, 1)
 
+    def test_once_both_guests_are_killed_no_server_answers_without_its_files(self):  # bug 82
+        lab, _ = self.start_paid()
+        status = lab.wait_protected(20)
+        guests = [status["machines"][machine]["guest_pid"] for machine in "ab"]
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            for pid in guests:
+                os.kill(pid, number)
+        lab.wait_for("a note for the operator", lambda _: "--discard-state" in lab.abreast("a", "status").stdout, 30)
+        self.assertEqual(lab.abreast("a", "restart", "--yes").returncode, 1)
+        self.assertRaises(OSError, self.connect, lab, 1)
+
+    def test_solo_mode_keeps_them_too_and_goes_back_if_the_new_server_cannot_start(self):  # bug 82
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        os.chmod(folder, 0o755)
+        lab, client = self.start_paid(f"os.listdir('{folder}') and (pay(), os._exit(1))", mode="solo")
+        for payments in 1, 2:
+            client.sendall(b"os.abort()")
+            lab.wait_for("an ended server", lambda now: "or crashed" in now["note"], 10)
+            os.mkdir(f"{folder}/mistake")
+            self.assertIn("nothing is lost", lab.abreast("a", "restart", "--yes").stderr)
+            os.rmdir(f"{folder}/mistake")
+            own_bugs.assert_restart_keeps(self, lab, payments)
+            self.assertRaises(ConnectionResetError, client.recv, 1)
+            client = self.connect(lab, timeout_s=20)
+
     def test_a_crash_of_either_twin_alone_costs_no_connection(self):
         lab, client = self.start_paid("import ctypes, time; fuse = ctypes.c_char()")
         address = ask(client, "ctypes.addressof(fuse)")
@@ -239,6 +266,33 @@ class WithoutStorage(RestartTest):
             else:
                 self.assertEqual(lab.wait_new_epoch(before)["primary"], before["backup"])
             self.assertEqual(ask(client, "pay()"), (payments, payments))
+
+
+class InAFleet(test_fleet.FleetTest):
+    def test_a_crashed_server_keeps_its_files_and_store_and_a_spare_can_then_serve_them(self):  # bug 82
+        def connect():
+            with lab.inside("clients"):
+                return self.enterContext(socket.create_connection((lab.state().services["pair1"], SERVICE_PORT), 20))
+
+        def has_ended(now):
+            pair = now["pairs"]["pair1"]
+            return pair["protected"] and "or crashed" in now["machines"][pair["primary"]]["note"]
+
+        lab = self.start_lab(pairs=2, spares=1, guest=own_bugs.keeping_books())
+        client = connect()
+        self.assertEqual(ask(client, "pay()"), (1, 1))
+        client.sendall(b"os.abort()")
+        pairs = lab.wait_for("an ended server", has_ended, 40)["pairs"]
+        restart = ["restart", "--yes", "--service", "pair1"]
+        self.assertIn("Run this on", lab.abreast(pairs["pair2"]["primary"], *restart).stderr)
+        lab.output_of(pairs["pair1"]["primary"], *restart)
+        self.assertRaises(ConnectionResetError, client.recv, 1)
+        client = connect()
+        for payments in 2, 3:
+            self.assertEqual(ask(client, "pay()"), (payments, payments))
+            self.prove_backup(lab)
+            lab.fault("restart")
+        self.assertEqual(ask(client, "pay()"), (4, 4))
 
 
 class WithTheDefaultStorage(RestartTest):
@@ -261,6 +315,24 @@ class WithTheDefaultStorage(RestartTest):
         lab.wait_protected(20)
         own_bugs.restart(lab, "--drop-store")
         self.assertEqual(next_number(), 1)
+
+    def test_an_earlier_runtime_drops_the_store_only_if_told_to(self):
+        lab = self.start(own_bugs.keeping_books(), plant="old_runtime")
+        client = self.connect(lab, timeout_s=30)
+        self.assertEqual(ask(client, "pay()"), (1, 1))
+        self.assertIn("restart --drop-store", lab.abreast("b", "restart", "--yes").stderr)
+        self.assertEqual(ask(client, "pay()"), (2, 2))
+        # With no primary to ask, the machine that loads the state refuses.
+        for machine in "ab":
+            os.kill(lab.state().nodes[machine].process[0], signal.SIGSTOP)
+        self.assertIn("the order stands", lab.abreast("a", "restart", "--yes", "--timeout", "1").stderr)
+        lab.fault("kill all")
+        lab.restart(30)
+        self.assertIn("restart --drop-store", lab.log("a") + lab.log("b"))
+        self.assertEqual(ask(client, "pay()"), (3, 3))
+        lab.wait_protected(30)
+        own_bugs.restart(lab, "--drop-store")
+        self.assertEqual(ask(self.connect(lab, 20), "pay()"), (1, 4))
 
     def test_a_power_cut_after_the_servers_first_folder_was_removed_costs_no_machine(self):
         folder = self.enterContext(tempfile.TemporaryDirectory())

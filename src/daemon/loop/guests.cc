@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "daemon/loop/file_courier.h"
+#include "daemon/loop/mount_advice.h"
 #include "daemon/loop/releases.h"
 
 namespace abreast::daemon {
@@ -69,7 +70,9 @@ replica::Fingerprint Guests::One::fingerprint() const {
 void Guests::start(Options options) {
   old_.reset();
   if (!std::exchange(has_started_one_, true)) forget_release();
-  present_->origin.start(present_->process, with_release(std::move(options), release()));
+  options = with_release(std::move(options), release());
+  if (options.last_volumes) note_new_volumes(config_, options.volumes, *options.last_volumes, true);
+  present_->origin.start(present_->process, std::move(options));
 }
 
 void Guests::choose_placeholder() {
@@ -82,6 +85,10 @@ bool Guests::forget_release() {
   return std::exchange(present_->release, own) != own;
 }
 
+replica::Release Guests::whole_release() const {
+  return release().command.empty() ? release_in(config_.guest) : release();
+}
+
 void Guests::end_deploy() {
   discard_next();
   if (trial_work_.valid()) std::exchange(trial_work_, {}).wait();
@@ -90,11 +97,11 @@ void Guests::end_deploy() {
 }
 
 void Guests::prepare(const replica::NextGuest& next, Options options,
-                     const Credentials& credentials) {
+                     const Credentials& credentials, bool follows_service) {
   discard_next();
   next_ = std::make_shared<One>();
   next_->release = next.release;
-  options.last_volumes = present().volume_paths();
+  if (next.is_heir || follows_service) options.last_volumes = present().volume_paths();
   // The present guest may be gone before the job is.
   Descriptor image(fcntl(present().image_fd(), F_DUPFD_CLOEXEC, 0));
   preparation_ = jobs_.add(JobThread::Job(
@@ -133,6 +140,8 @@ void Guests::launch(One& one, const replica::NextGuest& next, Options options,
     options.drops_store = next.drops_store;
   }
   options.may_lack_folder = !next.is_heir;
+  if (options.last_volumes)
+    note_new_volumes(config_, options.volumes, *options.last_volumes, next.is_heir);
   one.origin.start_only_from(name, one.process, std::move(options));
   await_first_park(*one.process, stop);
   one.origin.note_started();

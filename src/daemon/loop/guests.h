@@ -27,13 +27,17 @@ class Guests {
   void start(Options options);
   // The next start() is of the configuration's command. Says whether that is a change.
   bool forget_release();
+  // A fleet's service has no release of its own until it is first restarted.
+  replica::Release whole_release() const;
   // Or else of that release.
   void set_release(replica::Release release) { present_->release = std::move(release); }
   void choose_placeholder();  // see placeholder_release()
   // Waits for any work on the image, and ends any trial as it stands.
   void end_deploy();
 
-  void prepare(const replica::NextGuest& next, Options options, const Credentials& credentials);
+  // Unless the present guest `follows_service`, the deploy may have been long ago.
+  void prepare(const replica::NextGuest& next, Options options, const Credentials& credentials,
+               bool follows_service);
   replica::Work preparation() const;
   void discard_next();
   replica::Fingerprint fingerprint() const { return present_->fingerprint(); }

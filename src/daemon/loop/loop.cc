@@ -119,6 +119,11 @@ void Loop::look_at_memory(Time now) {
   environment_.guest().allow_image(allowance);
   const bool awaited = std::exchange(guest_awaits_memory_, allowance && image_bytes > *allowance);
   if (guest_awaits_memory_ && !awaited) spdlog::warn(kGuestAwaitsMemory);
+  if (config_.service.mode == replica::Mode::kSolo && environment_.uses_shadow() &&
+      !node_.deploy().is_under_way()) {  // It was only a restart's way back.
+    environment_.give_up_shadow();
+    environment_.hang_up();
+  }
   if (record == nullptr || !memory.is_outgrown()) return;
   if (!is_primary && !std::exchange(leaves_for_memory_, true)) {
     spdlog::warn("This machine can no longer hold the guest twice: give it more memory.");
@@ -242,7 +247,7 @@ Answer Loop::answer(const std::string& command) {
   if (auto signal = admin::SignalOrder::from_command(command)) return give_signal(*signal);
   std::optional<replica::DeployOrder> deploy = admin::deploy_order_in(command);
   if (deploy && deploy->is_restart && deploy->release.command.empty())
-    deploy->release = environment_.guest_release();
+    deploy->release = environment_.guests().whole_release();
   if (auto refusal = deploy ? node_.request_deploy(*deploy) : std::nullopt) throw Error(*refusal);
   if (deploy || command == "last-deploy") return later(admin::deploy_json, node_.deploy());
   if (command == "history") return later(admin::history_json, node_.history());
@@ -340,12 +345,15 @@ Answer Loop::describe(bool with_histograms) {
   if (const std::string trouble = environment_.kept_status().trouble;
       !status.keeper.empty() && !trouble.empty())
     machine.advice.push_back(fmt::format("{} can keep nothing: {}", status.keeper, trouble));
+  std::vector<config::Path> volumes = config_.guest.volumes;
+  if (machine.release.has_paths)
+    volumes.assign(machine.release.volumes.begin(), machine.release.volumes.end());
   return [status = std::move(status), machine = std::move(machine), with_histograms,
-          volumes = config_.guest.volumes, storage = config_.storage,
+          notes = cover_notes(config_), volumes = std::move(volumes), storage = config_.storage,
           on_files = environment_.origin().adviser(),
           updates = environment_.origin().updates()]() mutable {
     std::ranges::copy(on_files(), std::back_inserter(machine.advice));
-    std::ranges::copy(advice_on_mounts(volumes), std::back_inserter(machine.advice));
+    std::ranges::copy(advice_on_mounts(volumes, notes), std::back_inserter(machine.advice));
     machine.outdated_files = updates->replaced().size();
     machine.machine_memory = config::machine_memory();
     machine.disk = disk_room(storage, status.storage.stored_bytes, machine.image_bytes);

@@ -6,6 +6,7 @@
 #include "config/machine_memory.h"
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/mount_advice.h"
 #include "daemon/loop/releases.h"
 #include "daemon/loop/settings.h"
 #include "io/packet/overlay.h"
@@ -84,11 +85,16 @@ bool RealEnvironment::fall_back_on_placeholder() {
 bool RealEnvironment::start_guest_on_files() {
   drop_image();
   discard_shadow();
+  const RestartChoices choices = restart_watch_.choices();
+  if (!choices.drops_store && !guest().runtime().keeps_store_in_restart) {
+    spdlog::warn(kRestartWouldDropStore);
+    start_guest();
+    return false;
+  }
   const Descriptor files = guest().hand_over_files();
   launch::GuestProcess::Options options = guest_options(config_, port_.mtu());
   options.last_files_fd = files.get();
   options.last_volumes = guest().volume_paths();
-  const RestartChoices choices = restart_watch_.choices();
   options.drops_store = choices.drops_store;
   if (choices.as_configured) guests_.set_release(release_as_configured(config_));
   // A machine that was sent a release's files has only its copies.
@@ -108,7 +114,8 @@ bool RealEnvironment::start_guest_on_files() {
 }
 
 void RealEnvironment::prepare_next_guest(const replica::NextGuest& next) {
-  guests_.prepare(next, guest_options(config_, port_.mtu()), upkeep().credentials());
+  guests_.prepare(next, guest_options(config_, port_.mtu()), upkeep().credentials(),
+                  image_.has_value());
 }
 
 void RealEnvironment::take_up_next_guest() {
@@ -218,6 +225,7 @@ std::optional<uint64_t> RealEnvironment::permit() {
 bool RealEnvironment::may_start_empty(uint64_t lineage) {
   if (permit() != lineage) return false;
   refuse_hidden_volumes(config_, read_permit(config_).value_or(Permit{}));
+  note_new_volumes(config_, volumes_at(config_.guest.volumes), {}, true);
   return true;
 }
 

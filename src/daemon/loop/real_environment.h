@@ -30,10 +30,9 @@ class RealEnvironment final : public SeatEnvironment {
   // A fleet's warm copy would share the file with a replica, until it has become that itself.
   void begin_keeping_records() { keeps_records_ = true; }
   // A server that ends comes back from a disk, if any counts. Otherwise its guest has the only
-  // files, and is kept wherever a restart could take them from it.
+  // files, and is kept for a restart to take them from.
   void note_record(const replica::Record* record) {
-    keeps_ended_server_ = record != nullptr && record->disks.empty() && !config_.storage.is_on() &&
-                          !config_.in_fleet() && config_.service.mode != replica::Mode::kSolo;
+    keeps_ended_server_ = record != nullptr && record->disks.empty() && !config_.storage.is_on();
   }
   launch::GuestProcess& guest() { return guests_.present(); }
   Guests& guests() { return guests_; }

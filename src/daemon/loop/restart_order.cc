@@ -1,10 +1,14 @@
 #include "daemon/loop/restart_order.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <sstream>
 
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/mount_advice.h"
+#include "daemon/loop/releases.h"
+#include "daemon/loop/settings.h"
 
 namespace abreast::daemon {
 namespace {
@@ -21,6 +25,16 @@ std::string order_key(const config::Config& config) { return record_key(config) 
 std::optional<replica::RestartOrder> take_order(std::istream& words) {
   replica::RestartOrder order;
   return words >> order.lineage >> order.restarts ? std::optional(order) : std::nullopt;
+}
+
+// Any machine may be the one to fill them, and the others hear of that only afterwards.
+void expect_new_volumes(const config::Config& config) {
+  const std::vector<std::string> paths = release_as_configured(config).volumes;
+  try {
+    note_new_volumes(config, volumes_at({paths.begin(), paths.end()}), {}, false);
+  } catch (const Error& error) {
+    spdlog::warn(error.what());
+  }
 }
 
 }  // namespace
@@ -59,13 +73,14 @@ bool RestartWatch::on_reply(uint64_t id, const io::EtcdReply& reply, replica::No
   std::istringstream words(reply.value.value_or(""));
   order_ = take_order(words);
   const replica::Record* record = node.record();
-  choices_ = {};
+  const RestartChoices earlier = std::exchange(choices_, {});
   for (std::string word; order_ && words >> word;) {
     const auto latest = node.status().record;
     if (latest && !order_->applies_to(*latest)) break;
     choices_.as_configured |= word == kAsConfigured;
     choices_.drops_store |= word == kDropsStore;
   }
+  if (choices_.as_configured && !earlier.as_configured) expect_new_volumes(config_);
   if (quiet_until_) return true;
   if (!order_ || record == nullptr || !order_->applies_to(*record)) {
     node.on_restart_order(order_);

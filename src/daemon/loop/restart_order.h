@@ -17,6 +17,12 @@ struct RestartChoices {
   bool drops_store = false;    // the new server gets none of systemd's store of descriptors
 };
 
+inline constexpr const char* kRestartWouldDropStore =
+    "The server has the runtime of Abreast 0.2.0 or earlier, which can't pass systemd's store of "
+    "descriptors on in a restart, so nothing was restarted. `abreast deploy` keeps the store, and "
+    "takes the new runtime. If the server needs nothing from the store, run `abreast restart "
+    "--drop-store`.";
+
 // A running machine's side.
 class RestartWatch {
  public:

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/kept_record.h"
+#include "daemon/loop/mount_advice.h"
 #include "io/launch/user.h"
 #include "io/launch/volumes.h"
 #include "protocol/wire/mount_address.h"
@@ -31,6 +32,14 @@ mount::Client::Settings client_settings(const config::Config& config, wire::Ipv4
                     .user = user.id,
                     .group = user.group},
           .volumes = Buffer(paths.begin(), paths.end())};
+}
+
+void log_refusal(const config::Path& volume, std::span<const config::Path> left_out) {
+  constexpr size_t kMostNamed = 100;
+  spdlog::error(advice_on_files_left_out(volume));
+  for (const config::Path& file : left_out.first(std::min(left_out.size(), kMostNamed)))
+    spdlog::error("Not in the volume: {}", file.string());
+  if (left_out.size() > kMostNamed) spdlog::error("And {} more.", left_out.size() - kMostNamed);
 }
 
 }  // namespace
@@ -59,11 +68,16 @@ MountLoop::MountLoop(const config::Config& config)
 
 void MountLoop::mount(uint16_t volume) {
   const config::Path& path = volumes_[volume];
+  const bool was_covered = !io::volume_mounts_at(path).empty();
   auto [device, id, mark] = mount_volume(path, launch::find_user(config_.guest.user));
+  latest_[volume] = id;
+  // Its path then stays covered and fails, so that no more is written astray, nor read stale.
+  const auto left_out =
+      cover_notes(config_).files_left_out(path, io::covered_folder_of(path), was_covered);
+  if (!left_out.empty()) return log_refusal(path, left_out);
   served_.push_back({id, std::move(mark),
                      std::make_unique<FileSystem>(std::move(device), path, id, volume, client_,
                                                   tunnels_.file_server())});
-  latest_[volume] = id;
   spdlog::info("The volume {} is mounted.", path.string());
 }
 

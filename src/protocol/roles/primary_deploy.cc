@@ -20,7 +20,7 @@ std::optional<std::string> Primary::request_deploy(const DeployOrder& order) {
   if (wants_switchover() || paused()) return "A switchover is under way.";
   if ((peer_ || session_.record().backup) && !is_in_step())
     return "A backup is joining or leaving. Try again after `abreast wait`.";
-  if (!peer_ && !saves_alone())
+  if (!peer_ && !saves_alone() && !(order.is_restart && replica_.settings.mode == Mode::kSolo))
     return "With neither a backup nor storage, there would be no checkpoint to roll back to.";
   deploy_ = {};
   deploy_.stage = Stage::kPreparing;

@@ -131,7 +131,9 @@ Time Primary::next_save() const {
 
 // A server that is still filling its memory is spared the tracking, unless somebody waits.
 bool Primary::makes_commits() const {
-  return (replica_.settings.stores || replica_.settings.mode != Mode::kSolo) && started() &&
+  // Solo mode takes only the one that a failed restart goes back to.
+  const bool is_for_trial = deploy_.stage == Deploy::Stage::kCutting || deploy_.holds_guest();
+  return (replica_.settings.mode != Mode::kSolo || is_for_trial) && started() &&
          !keeps_way_back() && replica_.clocks.now >= may_save_at_ &&
          (has_listened_ || has_dialled_ || !replica_.outflow.gate().empty() ||
           last_cut_.batch != 0);

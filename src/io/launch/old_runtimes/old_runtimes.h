@@ -18,6 +18,8 @@ struct Runtime {
   bool can_unmap = true;
   // Otherwise it makes a mount's write even where O_EXCL forbids it: see wire::FileCall.
   bool heeds_conditions_of_writes = true;
+  // Otherwise a guest that was loaded from a disk hands over its files, but not systemd's store.
+  bool keeps_store_in_restart = true;
 };
 
 std::span<const Runtime> old_runtimes();

@@ -41,7 +41,8 @@ Runtime runtime_of_0_1_0() {
   return {.interface = "1b6974d4001c84b096e2e36c7a7b4e403bff93a9a582fa72a16cbe5a3f28b80f",
           .adapt_record = adapt,
           .can_unmap = false,
-          .heeds_conditions_of_writes = false};
+          .heeds_conditions_of_writes = false,
+          .keeps_store_in_restart = false};
 }
 
 }  // namespace abreast::launch
