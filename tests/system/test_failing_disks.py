@@ -128,7 +128,8 @@ class FailingDisks(FaultTest):
         self.assertEqual(client.recv(100), b"11")
 
     def assert_folder_is_named(self, lab):
-        self.assertIn(f"reads files in {self.disk} as", " ".join(lab.report(lab.status()["primary"], "status")["risks"]))
+        risks = lab.report(lab.status()["primary"], "status")["risks"]
+        self.assertIn(f"reads files in {self.disk} as", " ".join(risks))
 
     def test_one_that_answers_from_wrong_contents_and_exits_later_costs_what_one_server_would(self):  # bug 154
         self.make_tariff()
