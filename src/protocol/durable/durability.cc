@@ -60,31 +60,32 @@ void Durability::lead(const Situation& situation) {
   // A partner would take a batch of an earlier epoch for a commit of this one.
   if (std::exchange(term_, record.term()) != record.term()) cleared_with_keeper_ = 0;
   is_paired_ = situation.is_paired;
-  if (situation.has_joiner) joiner_expected_at_ = clocks_.awake;
-  wants_keeper(situation) ? keeper_.advance(record, situation.seats, situation.last_cut)
-                          : keeper_.stop();
-  // Until it is whole a second machine's loss would take the state, so a loser that is to stop
-  // waits.
-  const auto could_join = [](const OtherSeat& seat) { return seat.runs_guest && is_fit(seat); };
-  const bool is_awaited = std::ranges::any_of(situation.seats, &OtherSeat::is_leaving) &&
-                          std::ranges::none_of(situation.seats, could_join);
-  const bool grows = keeper_.is_on() && !situation.has_joiner &&
-                     (is_awaited || clocks_.awake > joiner_expected_at_ + kJoinerComesWithin);
-  if (std::exchange(grows_tail_, grows) != grows) environment_.grow_tail(grows);
-
   is_alone_ = situation.may_answer_alone && !is_paired_;
+  const bool is_stored = !record.disks.empty() && !is_alone_;
+  const bool partner_stores = is_paired_ && record.disk_of(record.backup.value().name) != nullptr;
+  is_half_stored_ = is_stored && (!settings_.stores || (is_paired_ && !partner_stores));
+  only_keeper_stores_ = is_stored && !settings_.stores && !partner_stores;
+  keep_keeper(situation);
+
   const uint64_t own = held_by(disk_.saved(), UINT64_MAX);
   const uint64_t kept = is_alone_ ? UINT64_MAX : keeper_.kept();
   const uint64_t partners = is_paired_ ? held_by(*partners_, twin_has_) : 0;
   clearance_ = {
       .without_backup = std::min(own, kept), .primarys = own, .primarys_disk = disk_.saved().state};
   if (is_paired_) clearance_.with_backup = std::max(own, kept);
+  if (is_half_stored_) {
+    // A tail may build on a state that no disk has.
+    const uint64_t on_disk =
+        std::max(settings_.stores ? own : 0, keeper_.status().is_whole ? kept : 0);
+    clearance_.without_backup = std::min(clearance_.without_backup, on_disk);
+    if (!partner_stores) clearance_.with_backup = std::min(clearance_.with_backup, on_disk);
+  }
   if (may_use_logs()) clearance_.with_backups_log = log_.synced_through();
   await_disks();
 
   const uint64_t cleared = clearance_.through(partners);
   const bool twins_suffice =
-      is_paired_ && own == UINT64_MAX && partners_->state == DiskHealth::kNone;
+      clearance_.with_backup == UINT64_MAX && !is_stored && partners_->state == DiskHealth::kNone;
   safe_through_ = twins_suffice ? UINT64_MAX : std::max(cleared, last_cleared_);
   if (cleared > last_cleared_ || situation.covered <= safe_through_ || logs_lead_on_from(cleared))
     moved_at_ = clocks_.awake;
@@ -99,12 +100,33 @@ void Durability::lead(const Situation& situation) {
   pin(cleared, std::min(own, whole_elsewhere));
 }
 
+void Durability::keep_keeper(const Situation& situation) {
+  if (situation.has_joiner) joiner_expected_at_ = clocks_.awake;
+  if (wants_keeper(situation)) {
+    keeper_.advance(situation.record, situation.seats, situation.last_cut,
+                    /*must_store=*/is_half_stored_);
+  } else {
+    keeper_.stop();
+  }
+  // Until it is whole a second machine's loss would take the state, so a loser that is to stop
+  // waits.
+  const auto could_join = [](const OtherSeat& seat) { return seat.runs_guest && is_fit(seat); };
+  const bool is_awaited = std::ranges::any_of(situation.seats, &OtherSeat::is_leaving) &&
+                          std::ranges::none_of(situation.seats, could_join);
+  const bool no_joiner_comes =
+      !situation.has_joiner &&
+      (is_awaited || clocks_.awake > joiner_expected_at_ + kJoinerComesWithin);
+  const bool grows = keeper_.is_on() && (no_joiner_comes || is_half_stored_);
+  if (std::exchange(grows_tail_, grows) != grows) environment_.grow_tail(grows);
+}
+
 bool Durability::wants_keeper(const Situation& situation) {
   const std::optional<uint64_t> since_anchor = environment_.kept_status().bytes_since_anchor;
   anchor_is_old_ = is_paired_ && since_anchor > tuning::kMostBytesSinceAnchor;
   if (!situation.makes_commits || disk_.saved().state == DiskHealth::kCatchingUp)
     joiner_expected_at_ = clocks_.awake;
   if (settings_.mode == Mode::kSolo || situation.record.epoch == 0) return false;
+  if (only_keeper_stores_) return keeper_.is_on() || situation.makes_commits;
   if (is_paired_ && keeps_up(disk_.saved()) && keeps_up(*partners_)) return false;
   return keeper_.is_on() || (situation.makes_commits && (since_anchor || !awaits_joiner()));
 }

@@ -5,6 +5,9 @@
 // batch is the second highest of the three. No timer has a say in that: timers choose only who is
 // asked to keep.
 //
+// Invariant (P7): while the record names a disk, each such batch is also whole on some disk. Two
+// holders are enough for that unless a replica has no storage.
+//
 // Only commits of the record's epoch count, since votes compare epochs first. A joiner counts only
 // once the record names it, since until then its guest can't claim the service.
 #pragma once
@@ -73,13 +76,15 @@ class Durability {
   std::optional<DiskHealth> partners_absence() const {
     return partners_ ? absence_of(*partners_) : std::nullopt;
   }
-  bool is_half_stored() const {
-    return partners_ && settings_.stores == (partners_->state == DiskHealth::kNone);
-  }
+  // The service is stored, and a replica has no storage.
+  bool is_half_stored() const { return is_half_stored_; }
+  // Neither has, so each answer waits for a keeper's disk.
+  bool only_keeper_stores() const { return only_keeper_stores_; }
 
  private:
   static std::optional<DiskHealth> absence_of(const Saved& saved);
   uint64_t held_by(const Saved& saved, uint64_t by_guest) const;
+  void keep_keeper(const Situation& situation);
   bool wants_keeper(const Situation& situation);
   bool awaits_joiner() const;
   void await_disks();
@@ -105,6 +110,8 @@ class Durability {
   std::optional<Saved> partners_;  // from its first cut on
   bool is_paired_ = false;
   bool is_alone_ = false;
+  bool is_half_stored_ = false;
+  bool only_keeper_stores_ = false;
   bool grows_tail_ = false;
   bool anchor_is_old_ = false;
   bool has_lost_partner_ = false;

@@ -182,5 +182,50 @@ TEST_F(WithoutStorage, AndOnlyOnceItKnowsThat) {
   EXPECT_EQ(durability.safe_through(), UINT64_MAX);
 }
 
+// The service is stored, and the only machine with a disk is K.
+struct OnlyAKeeperStores : WithoutStorage {
+  OnlyAKeeperStores() {
+    record.disks = {{"K", "k"}};
+    seats[1].stores = true;
+  }
+};
+
+TEST_F(OnlyAKeeperStores, AndTwoGuestsClearNothingWithoutIt) {
+  seats[1].is_heard = false;
+  enrol();
+  EXPECT_EQ(run(60s), 0U);
+  EXPECT_EQ(durability.clearance().through(UINT64_MAX), 0U);
+  record.disks.clear();
+  EXPECT_EQ(run(), UINT64_MAX);
+}
+
+TEST_F(OnlyAKeeperStores, NorDoesOneWithAKeepersMemory) {
+  seats[1].is_heard = false;
+  run(60s);
+  machine.kept = {.kept = commit(80), .is_whole = true};
+  EXPECT_EQ(run(), 0U);
+}
+
+TEST_F(OnlyAKeeperStores, AndItsCommitsCountOnceTheyAreWhole) {
+  enrol();
+  run();
+  machine.kept.kept = commit(80);
+  EXPECT_EQ(run(), 0U);
+  machine.kept.is_whole = true;
+  EXPECT_EQ(run(), 80U);
+  EXPECT_EQ(durability.clearance().through(UINT64_MAX), 80U);
+}
+
+TEST_F(DurabilityTest, AKeepersMemoryDoesNotStandInForTheOnlyDisk) {
+  record.disks = {{"A", "a"}};
+  enrol();
+  machine.stored = {.saved_ticket = 1, .saved = commit(60), .trouble = "It is full."};
+  durability.on_partners({.state = DiskHealth::kNone});
+  run();
+  machine.kept = {.kept = commit(80), .is_whole = true};
+  EXPECT_EQ(run(), 60U);
+  EXPECT_EQ(durability.clearance().through(UINT64_MAX), 60U);
+}
+
 }  // namespace
 }  // namespace abreast::replica

@@ -12,7 +12,7 @@ bool is_fit(const OtherSeat& seat) {
 }
 
 void KeeperChoice::advance(const Record& record, std::span<const OtherSeat> seats,
-                           uint64_t last_cut) {
+                           uint64_t last_cut, bool must_store) {
   // What its predecessor in the seat has confirmed went with that one's disk.
   const Seat* keepers_seat = record.seat_with(seat_id_);
   if (keepers_seat == nullptr) stop();
@@ -24,7 +24,8 @@ void KeeperChoice::advance(const Record& record, std::span<const OtherSeat> seat
   const OtherSeat* other = nullptr;
   const OtherSeat* leaver = nullptr;  // it stays for as long as it is relied on
   for (const OtherSeat& seat : seats) {
-    if (record.backup && record.backup->name == seat.name) continue;
+    if ((record.backup && record.backup->name == seat.name) || (must_store && !seat.stores))
+      continue;
     if (seat.name == name_) {
       present = &seat;
     } else if (is_fit(seat) && (other == nullptr || is_loser(*other))) {

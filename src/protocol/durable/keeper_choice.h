@@ -17,7 +17,8 @@ class KeeperChoice {
   ~KeeperChoice() { stop(); }
 
   // Call it in each round in which a keeper is wanted. `last_cut` is a batch.
-  void advance(const Record& record, std::span<const OtherSeat> seats, uint64_t last_cut);
+  void advance(const Record& record, std::span<const OtherSeat> seats, uint64_t last_cut,
+               bool must_store);
   void stop();
 
   const std::string& name() const { return name_; }  // or nothing

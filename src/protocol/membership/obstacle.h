@@ -78,8 +78,7 @@ inline constexpr std::array<ObstacleWords, 19> kObstacleWords = {{
      "a "
      "thread may have hung on the primary. If the server works as it should, restart the backup."},
     {"replica_without_storage",
-     "One replica has no storage, so a power cut would leave only one disk with the state. Give "
-     "both "
+     "A replica has no storage, so a power cut would leave only one disk with the state. Give all "
      "machines the same storage.mode."},
     {"certificate_expired",
      "A replica's certificate for the link or for etcd has expired, so it could make no new "

@@ -63,7 +63,8 @@ struct Record {
   std::optional<Member> backup;
   std::string reason;                     // why this epoch began
   std::vector<Predecessor> predecessors;  // the latest last
-  // Those replicas' that have storage. In a record without seats, each has all that was released.
+  // Those replicas' that have storage, or if neither has, the last that had. Without any the
+  // service is not stored. In a record without seats, each has all that was released.
   std::vector<Disk> disks;
   // The replica that was put out, until there is a backup again. Its guest may be stale.
   std::optional<Member> standby;

@@ -100,6 +100,7 @@ class Primary : public Role {
 
   // Storage, in primary_storage.cc.
   void keep_disks();
+  bool storage_is_turned_off() const;
   void update_clearance();
   void meet_partners_disk(bool is_in_step);
   void send_clearance();

@@ -44,6 +44,13 @@ void Primary::meet_partners_disk(bool is_in_step) {
 // After keep_authority(), so that the record is this replica's.
 void Primary::keep_disks() {
   update_clearance();
+  if (storage_is_turned_off() && !session_.swapping() && !is_demoted() &&
+      session_.trust() == ArbiterSession::Trust::kSound) {
+    replica_.environment.log("Storage is off, since the last machine that had it has given it up.");
+    Record next = session_.record();
+    next.disks.clear();
+    session_.swap(std::move(next));
+  }
   if (!may_replace_for_disk()) return;
   replica_.replaced_for_disk_at = replica_.clocks.now;
   is_replacing_backup_ = !durability_.own_absence();
@@ -51,6 +58,21 @@ void Primary::keep_disks() {
   replica_.environment.log(
       "This machine's disk is slow or failing, so it makes way for the spare.");
   replica_.switchover.ask(replica_.clocks.now);
+}
+
+// Only an operator can do that: by stopping the last replica that has storage, or by starting its
+// machine without. Its silence shows nothing.
+bool Primary::storage_is_turned_off() const {
+  const Record& record = session_.record();
+  const auto is_given_up = [&](const Disk& disk) {
+    const Acquaintances& acquaintances = replica_.seats.acquaintances();
+    const Acquaintance* machine = acquaintances.named(disk.machine);
+    const Word* word = machine != nullptr ? acquaintances.heard(*machine) : nullptr;
+    return word != nullptr &&
+           (word->stance.stores == 0 ||
+            (word->stance.is_leaving != 0 && record.standby && record.standby->name == disk.machine));
+  };
+  return durability_.only_keeper_stores() && std::ranges::all_of(record.disks, is_given_up);
 }
 
 void Primary::send_clearance() {
@@ -274,6 +296,12 @@ std::string Primary::note_on_wait() const {
   if (!keeper.status().trouble.empty()) {
     return fmt::format("No answer can leave, since {} cannot keep the commits. {}", keeper.name(),
                        keeper.status().trouble);
+  }
+  if (durability_.only_keeper_stores() && !keeper.stands_in()) {
+    return fmt::format(
+        "No answer can leave, since the service is stored, and no machine with storage is there. "
+        "Start {0}, or give another machine storage. To turn storage off, start {0} without it.",
+        session_.record().disks.front().machine);
   }
   if (durability_.partners_absence() > DiskHealth::kLate && !keeper.stands_in()) {
     return "No answer can leave, since the backup's disk is slow or failing, and the third seat is "

@@ -286,9 +286,10 @@ Record Seats::claimed(Record next) const {
   return with_disks(std::move(next));
 }
 
-// A machine that has yet to be heard is taken to be like this one.
+// A machine that has yet to be heard is taken to be like this one. A service whose replicas have no
+// storage stays stored, until the primary gives up the last disk.
 Record Seats::with_disks(Record next) const {
-  next.disks.clear();
+  std::vector<Disk> absent = std::exchange(next.disks, {});
   for (const std::optional<Member>& replica : {std::optional(next.primary), next.backup}) {
     if (!replica) continue;
     const Acquaintance* one = acquaintances_.named(replica->name);
@@ -296,7 +297,9 @@ Record Seats::with_disks(Record next) const {
                         : one != nullptr           ? one->word->stance.stores != 0
                                                    : settings_.stores;
     if (stores) next.disks.push_back({replica->name, replica->address});
+    std::erase_if(absent, [&](const Disk& disk) { return disk.machine == replica->name; });
   }
+  if (next.disks.empty()) next.disks = std::move(absent);
   return next;
 }
 
@@ -377,6 +380,7 @@ void Seats::survey() {
       other.is_heard = acquaintances_.heard(*one) != nullptr;
       other.runs_guest = theirs.runs_guest != 0;
       other.can_keep = theirs.can_write != 0;
+      other.stores = theirs.stores != 0;
       other.is_leaving = theirs.is_leaving != 0;
       other.tail = one->word->stock.tail;
       if (other.counts && theirs.claim.claimant == 0)

@@ -34,6 +34,7 @@ struct OtherSeat {
   bool runs_guest = false;
   Duration silent_for{};
   bool can_keep = false;  // its disk takes writes
+  bool stores = false;
   bool is_leaving = false;
   store::Holding tail;
 };

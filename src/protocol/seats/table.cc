@@ -27,12 +27,15 @@ bool Table::all_others_are_vacant() const {
                              [&](const Seat& seat) { return is_own(seat) || is_vacant(seat); });
 }
 
-// Without storage a backup's guest is its whole copy.
+// Without storage a backup's guest is its whole copy. But a stored service needs one on a disk.
 bool Table::pair_holds(const store::Position& commit) const {
   const auto holds = [&](const Word* word) {
     return word != nullptr && (word->stance.stores == 0 || word->stock.log >= commit);
   };
-  return holds(holder_of(Place::kPrimary)) && holds(holder_of(Place::kBackup));
+  const Word* primary = holder_of(Place::kPrimary);
+  const Word* backup = holder_of(Place::kBackup);
+  return holds(primary) && holds(backup) &&
+         (record.disks.empty() || primary->stance.stores != 0 || backup->stance.stores != 0);
 }
 
 const Word* Table::holder_of(Place place) const {

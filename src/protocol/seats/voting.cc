@@ -43,6 +43,17 @@ bool outranks(const Word& one, const Word& other) {
          std::tie(other.stance.place, other.stance.claimed_state, one.name);
 }
 
+// Each commit that a stored service has cleared is whole on a disk.
+bool has_only_disk(const Table& table) {
+  const auto lacks_storage = [&](const Seat& seat) {
+    const Word* word = table.in_step(table.acquaintances.at(seat.address));
+    return table.is_own(seat) || (word != nullptr && word->stance.stores == 0);
+  };
+  const Record& record = table.record;
+  return record.disks.size() == 1 && record.disk_of(table.own.name) != nullptr &&
+         std::ranges::all_of(record.seats, lacks_storage);
+}
+
 }  // namespace
 
 bool may_elect_together(const Stance& one, const Stance& other) {
@@ -101,11 +112,11 @@ bool may_vote_for(const Table& table, const Acquaintance& claimant, Duration cla
 }
 
 // A record with no seats is a new service's, an operator's, or of a release that had none. Vacant
-// seats have lost whatever they held. This machine has all of that if it is a living replica, or if
-// there was no third seat to clear a commit without it.
+// seats have lost whatever they held. This machine has all of that if it is a living replica, if it
+// has the only disk, or if there was no third seat to clear a commit without it.
 bool needs_vote(const Table& table) {
   const size_t seats = table.record.seats.size();
-  const bool has_all = table.own.stance.is_replica() || seats < kSeats;
+  const bool has_all = table.own.stance.is_replica() || seats < kSeats || has_only_disk(table);
   return seats > 0 && !(has_all && table.own.stance.may_vote() && table.all_others_are_vacant());
 }
 
