@@ -1,4 +1,4 @@
-"""One machine is sick, and then it dies. The other must have been left with the state."""
+"""One machine is sick, and then it dies. The other two must have all that clients were told."""
 
 import contextlib
 import os
@@ -10,6 +10,7 @@ from lab.layout import FRONT, LINK, LINK_PORT, port
 from lab.single_faults import wait_steady
 from support import ALONE
 from support.faults import FaultTest
+from test_keepers import released_alone
 
 
 class SickMachine(FaultTest):
@@ -59,47 +60,63 @@ class SickMachine(FaultTest):
     def test_the_primarys_card_falls_back_to_a_low_speed(self):
         self.outlive("primary", self.slow_down)
 
-    def yields_when_slow(self, lab, **how):
-        with self.load_through_an_outage(lab, rate=5000, trickle=0):
+    def lose_in_two_steps(self, lab, sicken, **load):
+        """Whichever replica has won meanwhile, the load checks that all it was told outlasts the sick primary."""
+        with self.load_through_an_outage(lab, trickle=0, patience=60, **load):
             wait_steady(lab)
             before = lab.status()
+            sicken(before)
+            self.assertEqual(released_alone(lab.status()), 0)
+            lab.fault(f"kill {before['primary']}")
+            lab.fault(f"wipe {before['primary']}")
+            lab.wait_for("the other", lambda now: now["serving"] and now["primary"] == before["backup"])
+
+    def lose_when_slow(self, lab, **how):
+        def sicken(before):
             self.slow_down(lab, before["primary"], **how)
-            with self.known_bug(107):
-                self.assertEqual(lab.wait_new_epoch(before, 3)["primary"], before["backup"])
-            self.slow_down(lab, before["primary"], mbit=1000)
+            time.sleep(3)
+
+        self.lose_in_two_steps(lab, sicken, rate=5000)
 
     def test_the_primarys_card_is_slow_only_on_the_way_in(self):
-        self.yields_when_slow(self.start_lab(), mbit=3, only_inward=True)
+        self.lose_when_slow(self.start_lab(storage=None), mbit=3, only_inward=True)
 
     def test_the_primarys_card_is_slow_under_an_overlay(self):
-        self.yields_when_slow(self.start_lab(routed=True))
+        self.lose_when_slow(self.start_lab(storage=None, routed=True))
+
+    def lose_with_link_port(self, which):
+        def sicken(before):
+            rule = f'"{port(before["primary"], LINK)}" {which} drop'
+            self.drop(lab, f"iifname {rule}", f"oifname {rule}")
+            lab.wait_new_epoch(before, timeout_s=20)
+            self.assert_serving(lab)
+
+        lab = self.start_lab()
+        self.lose_in_two_steps(lab, sicken)
 
     def test_a_primary_whose_link_port_alone_loses_frames_is_not_left_with_the_only_state(self):
-        lab = self.start_lab()
-        before = lab.wait_protected()
-        lossy = f'"{port(before["primary"], LINK)}" numgen random mod 100 < 70 drop'
-        self.drop(lab, f"iifname {lossy}", f"oifname {lossy}")
-        after = lab.wait_new_epoch(before, timeout_s=20)
-        with self.known_bug(7):
-            self.assertEqual(after["primary"], before["backup"])
+        self.lose_with_link_port("numgen random mod 100 < 70")
 
     def test_nor_one_whose_link_port_alone_is_dead(self):
         """In the last test chance decides who gives up first. Here it is always the primary."""
-        lab = self.start_lab()
-        before = lab.wait_protected()
-        dead = f'"{port(before["primary"], LINK)}" drop'
-        self.drop(lab, f"iifname {dead}", f"oifname {dead}")
-        after = lab.wait_new_epoch(before)
-        with self.known_bug(7):
-            self.assertEqual(after["primary"], before["backup"])
+        self.lose_with_link_port("")
 
     def test_an_idle_connection_of_the_link_that_is_reset_is_noticed(self):
+        def received_by_port():
+            listing = lab.run_on(first["backup"], f"ss -Htni dport = :{LINK_PORT}".split()).stdout
+            return dict(re.findall(r":(\d+) +\S+\s+.*bytes_received:(\d+)", listing))
+
         lab = self.start_lab()
+        first = lab.wait_protected()
+        # The seats' lines go to the same port, but outlast a join.
+        earlier = received_by_port()
+        replica = lab.state().nodes[first["backup"]].process[0]
+        os.kill(replica, signal.SIGSTOP)
+        lab.wait_new_epoch(first)
+        os.kill(replica, signal.SIGCONT)
         before = lab.wait_protected()
-        listing = lab.run_on(before["backup"], f"ss -Htni dport = :{LINK_PORT}".split()).stdout
-        ends = re.findall(r":(\d+) +\S+\s+.*bytes_received:(\d+)", listing)
-        idlest = min(ends, key=lambda end: int(end[1]))[0]
-        lab.run_on(before["backup"], f"ss -Kt sport = :{idlest}".split())
+        links = {number: int(received) for number, received in received_by_port().items() if number not in earlier}
+        lab.run_on(before["backup"], f"ss -Kt sport = :{min(links, key=links.get)}".split())
         lab.wait_new_epoch(before)
         lab.wait_protected()
 

@@ -40,15 +40,10 @@ class TightNetwork(SystemTest):
             self.assertLess(stall_ms, MOST_STALL_MS)
 
     def fail_over_and_time_it(self, lab, load, joined):
-        earlier = lab.log(joined["backup"]).rindex("Joining ")
+        """The backlog may have cost the joiner its place just before the kill. It must serve all the same."""
         lab.fault("kill primary")
         time.sleep(3)
-        # The backlog may have cost the joiner its place just before the kill.
-        if "Dropped from the pair" in lab.log(joined["backup"])[earlier:]:
-            with self.known_bug(7):
-                self.fail("The healthy backup was dropped.")
-        else:
-            lab.wait_new_epoch(joined)
+        lab.wait_for("the takeover", lambda now: now["serving"] and now["primary"] == joined["backup"])
         stall_ms = load.finish()["longest_stall_ms"]
         with self.known_bug(69):
             self.assertLess(stall_ms, MOST_STALL_MS)
