@@ -7,6 +7,7 @@ from pathlib import Path
 from lab import processes
 from lab.layout import LINK, port
 from lab.namespaces import run_in
+from support.disks import hung_disk
 from support.obliging import ask
 from test_power_cuts import PowerCutTest
 from test_security_secrets import CARD_NUMBER
@@ -85,6 +86,46 @@ class OneMachineFailsInTwoSteps(KeeperTest):
             self.assertIsNone(CARD_NUMBER.search(kept))
             lab.restart(30)
         lab.wait_for("the keeper to free its tail", lambda now: now["keepers"]["k"]["keeping"]["state"] == "idle")
+
+
+class ALonePrimaryMakesWay(KeeperTest):
+    """Its link is dead, and then it fails further, but stays up."""
+
+    cores = 2
+
+    def cut_link(self):
+        lab, count = self.start_counting()
+        before = lab.status()
+        lab.fault("cut link")
+        winner = lab.wait_new_epoch(before)["primary"]
+        self.assertEqual(count(), 21)
+        return lab, count, winner
+
+    def assert_replaced(self, lab, count, winner):
+        self.assertEqual(count(), 22)
+        self.assertNotEqual(lab.status()["primary"], winner)
+
+    def test_when_its_disk_fails(self):
+        lab, count, winner = self.cut_link()
+        lab.fault(f"fail-disk {winner}")
+        self.assert_replaced(lab, count, winner)
+
+    def test_when_its_disk_hangs(self):
+        lab, count, winner = self.cut_link()
+        with hung_disk(lab, winner):
+            self.assert_replaced(lab, count, winner)
+
+    def test_when_it_loses_etcd(self):
+        lab, count, winner = self.cut_link()
+        chain = "chain out { type filter hook output priority 0; tcp dport 2379 drop; }"
+        self.assert_succeeds(lab.run_on(winner, ["nft", f"table ip no_etcd {{ {chain}; }}"]))
+        time.sleep(1)  # for its lease to end
+        self.assert_replaced(lab, count, winner)
+
+    def test_when_it_loses_the_clients(self):
+        lab, count, winner = self.cut_link()
+        lab.fault("cut clients")
+        self.assert_replaced(lab, count, winner)
 
 
 class TheKeeperFails(KeeperTest):

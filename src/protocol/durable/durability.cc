@@ -125,7 +125,8 @@ bool Durability::wants_keeper(const Situation& situation) {
   anchor_is_old_ = is_paired_ && since_anchor > tuning::kMostBytesSinceAnchor;
   if (!situation.makes_commits || disk_.saved().state == DiskHealth::kCatchingUp)
     joiner_expected_at_ = clocks_.awake;
-  if (settings_.mode == Mode::kSolo || situation.record.epoch == 0) return false;
+  if (settings_.mode == Mode::kSolo || situation.record.epoch == 0 || situation.makes_way)
+    return false;
   if (only_keeper_stores_) return keeper_.is_on() || situation.makes_commits;
   if (is_paired_ && keeps_up(disk_.saved()) && keeps_up(*partners_)) return false;
   return keeper_.is_on() || (situation.makes_commits && (since_anchor || !awaits_joiner()));

@@ -25,6 +25,7 @@ class Durability {
     std::span<const OtherSeat> seats;
     bool may_answer_alone = false;  // on an operator's word
     bool makes_commits = false;     // a server that is starting doesn't yet
+    bool makes_way = false;         // for a successor, which must overtake the keeper
     bool has_joiner = false;
     bool is_paired = false;  // the record names the partner
     uint64_t last_cut = 0;

@@ -149,6 +149,12 @@ bool OwnDisk::log_is_late() const {
   return clocks_.awake > log_moved_at_ + tuning::kDiskIsLateAfter;
 }
 
+bool OwnDisk::takes_no_writes() const {
+  return saved_.state == DiskHealth::kFailing ||
+         (!unsaved_.empty() &&
+          clocks_.awake > std::max(moved_at_, unsaved_.front().second) + tuning::kDiskHasHungAfter);
+}
+
 StorageStatus OwnDisk::status(const std::optional<Record>& record) const {
   StorageStatus told;
   for (const Disk& disk : record ? record->disks : std::vector<Disk>{})

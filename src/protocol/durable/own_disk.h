@@ -69,6 +69,8 @@ class OwnDisk {
   // The last batch that the input log has synced, if that leads on from saved(). Else 0.
   uint64_t logged_batch() const { return logged_batch_; }
   bool log_is_late() const;
+  // It is failing, or has hung.
+  bool takes_no_writes() const;
   StorageStatus status(const std::optional<Record>& record) const;
 
  private:

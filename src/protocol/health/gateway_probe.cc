@@ -169,6 +169,7 @@ void GatewayProbe::on_arp(const wire::Arp& arp, Duration waited) {
 
 void GatewayProbe::on_shared_arp(const wire::Arp& arp, Duration waited) {
   if (gateway_ && arp.is_reply && arp.sender == gateway_->target()) {
+    heard_at_ = clocks_.awake;
     queue_.on_gateway_heard(clocks_.now);
     // The answer to the last primary's request would pass for a shorter path, and for good.
     const bool is_anothers = arp.target_mac == settings_.shared_mac && arp.target_mac != timed_as_;
@@ -180,6 +181,7 @@ void GatewayProbe::on_shared_arp(const wire::Arp& arp, Duration waited) {
   bool asks = !arp.is_reply && arp.target == settings_.service_address;
   if (asks && arp.sender != arp.target && arp.sender != wire::Ipv4Address{} &&
       arp.sender != shunned_) {
+    heard_at_ = clocks_.awake;
     last_asker_ = arp.sender;
   }
 }

@@ -71,7 +71,7 @@ class GatewayProbe {
   // is switching over. So it never shows that this machine can send.
   void on_shared_arp(const wire::Arp& arp, Duration waited);
   void on_client_packet(const SecondPath::Neighbour& from) {
-    client_heard_at_ = clocks_.awake;
+    heard_at_ = client_heard_at_ = clocks_.awake;
     last_client_ = from.address;
     second_path_.on_client_packet(from);
   }
@@ -86,6 +86,10 @@ class GatewayProbe {
   bool is_cut_off() const;
   // As last shown. For a primary, kCutOff means that neither gateway nor clients are heard.
   Reach reach() const { return reach_; }
+  // Since a primary that is so cut off last heard anybody who could want the service.
+  Duration deaf_for() const {
+    return reach_ == Reach::kCutOff ? clocks_.awake - heard_at_ : Duration{};
+  }
   // So far. See ArpProbe::take_missed().
   uint32_t probes_missed() const { return probes_missed_; }
   bool has_just_missed_a_probe() const { return gateway_ && gateway_->may_have_missed(); }
@@ -134,6 +138,7 @@ class GatewayProbe {
   Reach reach_ = Reach::kUntested;
   Time excused_at_ = Time::min();
   Time client_heard_at_ = Time::min();
+  Time heard_at_ = clocks_.awake;  // a client, the gateway, or a request for the service
   Time not_lost_at_{};
   Time chosen_at_{};
   Time link_queued_at_ = Time::min();

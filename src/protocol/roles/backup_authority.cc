@@ -76,6 +76,10 @@ std::optional<std::string> Backup::doubt() const {
   if (link_lost_) return link_lost_;
   if (patience_left() <= Duration{}) return "the primary was silent";
   if (heartbeat_.health != Health::kHealthy) return replica::describe(heartbeat_.health);
+  // This machine hears the arbiter, and may win the record from a primary that can't enrol it.
+  if (!enrolled() && installer_.confirmed() > 0 && replica_.seats.primary_is_stalled() &&
+      !replica_.session->is_cut_off(replica_.settings.touch_interval))
+    return "the primary makes way";
   return replica_.answer_guard.verdict();
 }
 

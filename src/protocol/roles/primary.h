@@ -60,6 +60,9 @@ class Primary : public Role {
     kEnding,  // its lease is being taken back, so that it can be dropped
   };
 
+  // Why a primary without a backup answers nobody, though another machine might.
+  enum class Stall { kNone, kGuest, kDisk, kArbiter, kClients };
+
   void enter(PartnerStage stage);
   void check_stage() const;
   bool has_cut() const { return stage_ >= PartnerStage::kCutting; }
@@ -179,6 +182,9 @@ class Primary : public Role {
   // Health, in primary_health.cc.
   void bear_pauses();
   void examine();
+  Stall find_stall() const;
+  void make_way_if_stalled();
+  static const char* note_on(Stall stall);
   Time probe_paths();
   Time probe_gateway();
   void hear_backups_health(const HeartbeatAck& ack);
@@ -278,6 +284,7 @@ class Primary : public Role {
   uint64_t backups_held_bytes_ = 0;
   bool backup_was_silent_ = false;
   bool is_proven_well_ = false;
+  Stall stall_ = Stall::kNone;
   Suspicion suspicion_;
   uint64_t miscompares_ = 0;
   Tenure backups_tenure_ = Tenure::kWelcome;

@@ -108,7 +108,8 @@ void Primary::keep_joiner() {
       !replica_.seats.counts(peer_->member().value().name) || !session_.arbiter_answers())
     return;
   // Answers will wait for its disk, if this machine has none.
-  if (!replica_.settings.stores && durability_.partners_absence() == DiskHealth::kCatchingUp) return;
+  if (!replica_.settings.stores && durability_.partners_absence() == DiskHealth::kCatchingUp)
+    return;
   Record next = session_.record();
   next.backup = peer_->member();
   next.standby.reset();

@@ -10,6 +10,8 @@ namespace abreast::replica {
 // The longest stall that is promised.
 constexpr Duration kNotServingOnceStuckFor = 2s;
 constexpr int kStalledAtGuestTimeouts = 3;
+// Longer than a joiner takes to dial.
+constexpr Duration kStalledOnceDeafFor = 1s;
 
 void Primary::bear_pauses() {
   if (!peer_) return;
@@ -23,12 +25,7 @@ void Primary::bear_pauses() {
 void Primary::examine() {
   const Clocks& clocks = replica_.clocks;
   triage_.examine_primary(symptoms());
-  // A guest that has the processor would take as long on another machine.
-  replica_.seats.set_stalled(!session_.record().backup && !deploy_.holds_guest() &&
-                             batcher_.guest_stuck_for() >
-                                 kStalledAtGuestTimeouts * std::max(replica_.settings.guest_timeout,
-                                                                    kDefaultGuestTimeout) &&
-                             !controller_.guest_has_processor());
+  make_way_if_stalled();
   replica_.health.cross_check.follow_bounces(replica_.egress.has_lease());
   if (session_.record().backup && peer_) vouch_for_itself();
   backups_parting_.advance(
@@ -36,6 +33,57 @@ void Primary::examine() {
           !replica_.health.echo_probe.primary_is_missed(),
       clocks.awake, std::min(guest_consumed_at_, replica_.health.echo_probe.primary_passed_at()),
       lagged_at());
+}
+
+// Each of these can be seen to end without a lease or a keeper, since nobody may be there to take
+// over. A joiner is the cure for a disk or a card, but can't be enrolled without the arbiter.
+Primary::Stall Primary::find_stall() const {
+  if (session_.record().backup || founding_ || deploy_.holds_guest() ||
+      !replica_.seats.needs_second())
+    return Stall::kNone;
+  // A guest that has the processor would take as long on another machine.
+  const Duration guest_timeout = std::max(replica_.settings.guest_timeout, kDefaultGuestTimeout);
+  if (batcher_.guest_stuck_for() > kStalledAtGuestTimeouts * guest_timeout &&
+      !controller_.guest_has_processor())
+    return Stall::kGuest;
+  // To put back a record that the arbiter has lost takes a second seat's backing.
+  if (session_.trust() == ArbiterSession::Trust::kSound && session_.is_cut_off(touch_interval()))
+    return Stall::kArbiter;
+  // Until then it could neither try its disk again nor take a joiner.
+  if (peer_ || !makes_commits()) return Stall::kNone;
+  if (replica_.disk.takes_no_writes()) return Stall::kDisk;
+  return replica_.health.gateway_probe.deaf_for() > kStalledOnceDeafFor ? Stall::kClients
+                                                                        : Stall::kNone;
+}
+
+// It then has no lease, and gives its keeper nothing, so that a successor can catch up with that.
+void Primary::make_way_if_stalled() {
+  const Stall was = std::exchange(stall_, find_stall());
+  replica_.seats.set_stalled(stall_ != Stall::kNone);
+  if (stall_ == was) [[likely]]
+    return;
+  replica_.environment.log(stall_ == Stall::kNone ? "This machine makes way no longer."
+                                                  : note_on(stall_));
+}
+
+const char* Primary::note_on(Stall stall) {
+  switch (stall) {
+    case Stall::kGuest:
+      return "The guest takes no input. If it has been stopped or frozen, let it run again. Don't "
+             "end it: it may have the only state.";
+    case Stall::kDisk:
+      return "No answer can leave, since this machine's disk is failing or hangs. Give it room, or "
+             "start a machine whose disk is sound, which will take over.";
+    case Stall::kArbiter:
+      return "Waiting for a lease, since etcd does not answer. A machine that can reach it will "
+             "take over.";
+    case Stall::kClients:
+      return "Neither the gateway nor any client can be heard. Check service.interface, or start a "
+             "machine that can reach them, which will take over.";
+    case Stall::kNone:
+      break;
+  }
+  return "";
 }
 
 // Says when to call again at the latest, as the next does.
@@ -63,8 +111,8 @@ Time Primary::probe_paths() {
 
 Time Primary::probe_gateway() {
   // Acks that come late have ended the lease well before the backup is silent.
-  const bool probes =
-      replica_.egress.has_lease() || triage_.seeks_evidence() || (peer_ && !peer_->is_silent());
+  const bool probes = replica_.egress.has_lease() || triage_.seeks_evidence() ||
+                      (peer_ && !peer_->is_silent()) || stall_ == Stall::kClients;
   return probes ? replica_.health.gateway_probe.probe(triage_.probe_interval()) : Time::max();
 }
 
@@ -245,8 +293,8 @@ Readings Primary::readings() const {
 bool Primary::awaits_probes() const {
   // A deploy may outlast a client's patience with ARP.
   if (deploy_.holds_input()) return true;
-  if (triage_.seeks_evidence()) return true;
-  // While it is out of touch, another may announce the address: see Canvass.
+  if (triage_.seeks_evidence() || stall_ == Stall::kClients) return true;
+  // While it is out of touch, another may announce the address.
   if (!session_.record().backup || !peer_) return session_.is_out_of_touch(Duration{});
   const bool has_gateway = replica_.health.gateway_probe.gateway() != nullptr;
   return peer_->is_overdue() || peer_->lease_until() < replica_.clocks.now ||
@@ -327,7 +375,10 @@ void Primary::describe(Status& status) const {
                         session_.trust() == ArbiterSession::Trust::kSound;
   if (peer_) status.spare = std::min(peer_->last_ack().spare, Warmth::kWarm);
   status.note = session_.record().backup ? "" : note_;
-  if (awaits_backup() && session_.record().standby) {
+  if (stall_ != Stall::kNone) {
+    status.serving = false;
+    status.note = note_on(stall_);
+  } else if (awaits_backup() && session_.record().standby) {
     status.note =
         fmt::format("Output waits for a new backup, because {}.", session_.record().reason);
   } else if (!status.serving) {
@@ -339,15 +390,11 @@ void Primary::describe(Status& status) const {
         "`abreast restart` on this machine starts it anew.";
   } else if (batcher_.guest_stuck_for() > kNotServingOnceStuckFor) {
     status.serving = status.is_protected = false;
-    status.note =
-        "The guest takes no input. If it has been stopped or frozen, let it run again. Don't end "
-        "it: it may have the only state.";
+    status.note = note_on(Stall::kGuest);
   } else if (!session_.record().backup &&
              replica_.health.gateway_probe.reach() == GatewayProbe::Reach::kCutOff) {
     status.serving = false;
-    status.note =
-        "Neither the gateway nor any client can be heard. Check service.interface, or start a "
-        "machine that can reach them, which will take over. This one has the only state.";
+    status.note = note_on(Stall::kClients);
   }
   describe_disks(status);
   status.hearing = hearing();

@@ -13,6 +13,7 @@ void Primary::update_clearance() {
                     .seats = seats.others(),
                     .may_answer_alone = !seats.needs_second(),
                     .makes_commits = makes_commits(),
+                    .makes_way = stall_ != Stall::kNone,
                     .has_joiner = peer_.has_value(),
                     .is_paired = stage_ >= PartnerStage::kEnrolled,
                     .last_cut = last_cut_.batch,
@@ -69,8 +70,8 @@ bool Primary::storage_is_turned_off() const {
     const Acquaintance* machine = acquaintances.named(disk.machine);
     const Word* word = machine != nullptr ? acquaintances.heard(*machine) : nullptr;
     return word != nullptr &&
-           (word->stance.stores == 0 ||
-            (word->stance.is_leaving != 0 && record.standby && record.standby->name == disk.machine));
+           (word->stance.stores == 0 || (word->stance.is_leaving != 0 && record.standby &&
+                                         record.standby->name == disk.machine));
   };
   return durability_.only_keeper_stores() && std::ranges::all_of(record.disks, is_given_up);
 }

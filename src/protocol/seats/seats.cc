@@ -347,6 +347,11 @@ bool Seats::primary_is_lost() const {
          });
 }
 
+bool Seats::primary_is_stalled() const {
+  const Word* primary = record_ ? table().holder_of(Place::kPrimary) : nullptr;
+  return primary != nullptr && primary->stance.is_stalled != 0;
+}
+
 bool Seats::is_relied_on() const {
   const Seat* seat = record_ ? record_->seat_with(own_.stance.seat_id) : nullptr;
   return seat != nullptr && seat->keeps && !record_->backup &&

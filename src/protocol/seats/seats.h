@@ -104,6 +104,7 @@ class Seats {
   const std::optional<std::vector<Seat>>& wanted_seats() const { return wanted_seats_; }
 
   bool primary_is_lost() const;
+  bool primary_is_stalled() const;  // by its own word
   // A living primary has no backup, and this seat keeps its commits.
   bool is_relied_on() const;
   // A Welcome of that record must be refused.
