@@ -32,14 +32,14 @@ class Build:
         return run(["flock", self.folder, *cmake])
 
     def _overtaken_objects(self) -> Iterator[str]:
-        """Ninja takes an object for up to date though a file of its was edited while it was being compiled."""
+        """Those of which a file has changed since the compiler began. Ninja misses one that was edited while it
+        was being compiled, or has come with an older time, as from `mv` or `tar`."""
         log = Path(self.folder, ".ninja_log")
         rows = (line.split("\t") for line in (log.read_text().splitlines()[1:] if log.exists() else []))
-        spans = {name: (int(at) - (int(end) - int(start)) * 10**6, int(at)) for start, end, at, name, _ in rows}
-        written_at = functools.cache(lambda path: os.stat(path).st_mtime_ns if os.path.exists(path) else 0)
+        began = {name: int(at) - (int(end) - int(start)) * 10**6 for start, end, at, name, _ in rows}
+        changed_at = functools.cache(lambda path: os.stat(path).st_ctime_ns if os.path.exists(path) else 0)
         for name, files in self._read_dependencies().items():
-            began, ended = spans.get(name, (0, 0))
-            if any(began < written_at(path) <= ended for path in files if is_source(path)):
+            if any(began.get(name, 0) < changed_at(path) for path in files if is_source(path)):
                 yield name
 
     def make(self, targets: Iterable[str] = ()) -> Outcome:

@@ -1,6 +1,7 @@
 """The allocator of cores, the kept verdicts and the judge of seeds, with jobs and checks that only pretend."""
 
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -14,6 +15,7 @@ HERE = Path(__file__).resolve().parent
 sys.path[:1] = [str(HERE.parent), str(HERE.parents[2] / "tools")]
 
 from runner import verdicts  # noqa: E402
+from runner.builds import Build  # noqa: E402
 from runner.commands import Outcome  # noqa: E402
 from runner.jobs import Job, run_all  # noqa: E402
 
@@ -121,13 +123,40 @@ class Verdicts(unittest.TestCase):
             self.assertTrue(self.is_run(file))
 
 
+class Builds(unittest.TestCase):
+    def test_a_file_that_comes_with_an_older_time_is_compiled(self):
+        root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.enterContext(mock.patch("runner.commands.ROOT", str(root)))
+        build = Build(str(root))
+        (root / "build.ninja").write_text(
+            "rule copy\n  command = cp $in $out && echo $out: $in >deps\n  depfile = deps\n  deps = gcc\n"
+            "build object: copy source\n"
+        )
+        for text in "first", "second":
+            (root / "source").write_text(text)
+            os.utime(root / "source", (1, 1))
+            self.assertTrue(build.make().passed)
+            self.assertEqual((root / "object").read_text(), text)
+            time.sleep(0.05)
+
+
 class JudgeOfSeeds(unittest.TestCase):
     STALL = "FAILED seed 7: P3: a client stalled for 2 s"
-    CLAIM = "1.000 FAULT slow on a\n9.000 b: Taking over in epoch 3: the primary could not pair with the spare."
+    CLAIM = "1.000 FAULT slow on a\n9.000 b: Taking over in epoch 3."
+    KIND = "Known-bug: 178\nExcuses: P3: a client stalled for 2 s\nSign: FAULT slow\nRecent sign: Taking over\n"
+
+    def setUp(self):
+        """A clone with one known kind of failure, whose patch mends nothing."""
+        self.root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        for folder in "tests/sim", "tests/planted", "tools":
+            (self.root / folder).mkdir(parents=True)
+        shutil.copy(HERE.parents[1] / "sim/judge-seeds", self.root / "tests/sim")
+        (self.root / "tests/planted/lenient_late_claim.patch").write_text(self.KIND)
+        (self.root / "tools/plant").symlink_to("/bin/false")
 
     def judge(self, said, status=1, trace=""):
         simulator = f'case "$*" in *--trace) echo "{trace}";; *) echo "Running\n{said}";; esac; exit {status}'
-        command = [HERE.parents[1] / "sim/judge-seeds", "sh", "-c", simulator, "sh", "--runs", "1"]
+        command = [self.root / "tests/sim/judge-seeds", "sh", "-c", simulator, "sh", "--runs", "1"]
         result = subprocess.run(command, capture_output=True, text=True)
         self.assertNotIn("Known bug", result.stdout)
         return result.returncode, "has the signs" in result.stdout
