@@ -44,4 +44,4 @@ The reviewer is a model that wrote none of these changes. It only read, and buil
 
 ## Since the review
 
-1, 3, 4, 5, 6, 7 and 8 are mended. For 8, the whole class has its four cores again. The rest are open.
+All nine are mended. For 8, the whole class has its four cores again.

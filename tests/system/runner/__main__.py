@@ -79,7 +79,8 @@ def main(options):
     elif options.search:
         compute(tally, [part for part in parts if part in checks.DRAWING])
         if not tally.has_failed():
-            run_in_real_time(tally, system.jobs(tally, system.matching(tally, options.names or system.DRAWING)))
+            tests = system.matching(tally, options.names or system.DRAWING)
+            run_in_real_time(tally, checks.drawing_real_time_jobs(tally) + system.jobs(tally, tests))
     elif options.tightest is not None:
         tests = system.tightest(tally, system.matching(tally, options.names), options.tightest)
         if checks.build(tally, only_for_labs=True):

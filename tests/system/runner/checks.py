@@ -17,6 +17,7 @@ TEST_PROGRAMS = (
 # The parts of `--compute`.
 PARTS = ("lint", *ctests.COMPUTING, "sanitizers")
 DRAWING = ("units", "seeds", "fuzzers")
+DRAWING_IN_REAL_TIME = ("mappings_test",)
 SANITIZED = (ADDRESS, THREAD)
 
 
@@ -73,3 +74,7 @@ def real_time_jobs(tally: Tally, parts: Collection[str]) -> list[Job]:
     if "sanitizers" in parts:
         tests += [test for build in SANITIZED for test in _tests_of(build)]
     return [test.job(tally) for test in tests if not test.computes]
+
+
+def drawing_real_time_jobs(tally: Tally) -> list[Job]:
+    return [test.job(tally) for test in ctests.listed_in(PLAIN) if test.program in DRAWING_IN_REAL_TIME]
