@@ -154,4 +154,4 @@ Nothing was found in `store/keeper.cc`, `tail_sender.cc`, `trail.cc` or the form
 - **A keeper's disk is never put back.** It has no store, so `position_posted_by()` gives zeros, and `roll_back()` returns at once (`tests/sim/disk.cc:138`). The same holds for a spare that has never stored. The machine is counted as robbed all the same. So 6 and 7 can't show there.
 - **Every fault heals,** most within 2.6 s (`tests/sim/faults.cc:150`), and a destroyed machine is back within 2.5 s. So "the other two serve" is never demanded beside a machine that stays sick, which hides 1 and 2. In `only_faulty` runs, let the last fault last for ever.
 
-Seven aims have lost the planted bugs that used them, and nothing runs them: `late_enrolment`, `member_forgets`, `nobody_is_left_to_tell`, `old_disk_boots_first`, `only_the_spare_knows`, `snapshot` and `snapshot_and_restart`. Each should be run as a test that must pass.
+Seven aims had lost the planted bugs that used them, and nothing ran them: `late_enrolment`, `member_forgets`, `nobody_is_left_to_tell`, `old_disk_boots_first`, `only_the_spare_knows`, `snapshot` and `snapshot_and_restart`. Each is now a test that must pass.

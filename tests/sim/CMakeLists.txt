@@ -15,7 +15,10 @@ file(GLOB known_kinds CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/planted/leni
 function(sim_test name)
   add_test(NAME sim_${name} COMMAND ${seeded} ${CMAKE_CURRENT_SOURCE_DIR}/judge-seeds
     $<TARGET_FILE:abreast-sim> ${ARGN} --kept-scripts ${CMAKE_CURRENT_SOURCE_DIR}/scripts)
-  set_tests_properties(sim_${name} PROPERTIES LABELS seeds
+  # The simulator has a thread for each core, up to eight. Shards would each expect a known bug.
+  string(REGEX MATCH "--runs;([0-9]+)" runs "${ARGN}")
+  math(EXPR cores "1 + ${CMAKE_MATCH_1} / 500")
+  set_tests_properties(sim_${name} PROPERTIES LABELS seeds PROCESSORS ${cores}
     REQUIRED_FILES "${PROJECT_SOURCE_DIR}/tools/plant;${known_kinds}")
 endfunction()
 
@@ -52,6 +55,13 @@ sim_test(hang_without_arbiter ${hang_without_arbiter} --runs 300)
 set(aims ${CMAKE_CURRENT_SOURCE_DIR}/aims)
 set(scripts ${CMAKE_CURRENT_SOURCE_DIR}/scripts)
 sim_test(missed_standby --script ${aims}/missed_standby.script --runs 200)
+foreach(aim member_forgets nobody_is_left_to_tell old_disk_boots_first only_the_spare_knows snapshot
+    snapshot_and_restart takeover_with_slow_arbiter)
+  sim_test(${aim} --script ${aims}/${aim}.script --runs 100)
+endforeach()
+sim_test(late_enrolment --script ${aims}/late_enrolment.script --runs 300)
+set(sick_pair --script ${aims}/sick_pair.script)
+sim_test(sick_pair ${sick_pair} --sick --runs 900)
 set(lossy_card --script ${aims}/card_loses_some_ip.script)
 sim_test(lossy_backup_and_limited_pings ${lossy_card} --runs 100)
 sim_test(lossy_primary_and_limited_pings ${lossy_card} --set sickness.victim=primary --runs 100)
@@ -83,6 +93,9 @@ function(sim_catches patch)
     $<TARGET_FILE:abreast-sim> --seed 1 --until "^(${complaint})" ${options})
   set_tests_properties(sim_catches_${bug} PROPERTIES LABELS planted REQUIRED_FILES ${patch}
     PASS_REGULAR_EXPRESSION "FAILED (seed [0-9]+:|to reach) ${complaint}")
+  if(options MATCHES "--threads;([0-9]+)")
+    set_tests_properties(sim_catches_${bug} PROPERTIES PROCESSORS ${CMAKE_MATCH_1})
+  endif()
 endfunction()
 
 # This script is marked for a known complaint of P1, which must excuse no other.
@@ -92,9 +105,8 @@ set_tests_properties(sim_mark_hides_no_wrong_byte PROPERTIES
   LABELS planted REQUIRED_FILES ${PROJECT_SOURCE_DIR}/tests/planted/early_release.patch
   PASS_REGULAR_EXPRESSION "P1: port [0-9]+ was sent .*1 FAILED TEST")
 
-# Neither a spare nor a disk then makes up for a wrong verdict.
 set(bare_pair --set machines=2 --set stores=false --set pause_when_alone=false)
-
+set(one_fault --script ${aims}/one_fault.script)
 set(trio --set machines=3 --set "weather=single faults" --set pause_when_alone=false)
 
 file(GLOB patches CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/planted/*.patch)

@@ -22,7 +22,10 @@ void Sickness::advance() {
     const bool is_ready = world_.oracle->is_protected() && !world_.pair_rule->awaits_spare();
     until_ = is_ready ? std::min(until_, world_.now() + kSettledAfter) : kNever;
   }
-  if (phase_ == Phase::kSick) check_failing_twin();
+  if (phase_ == Phase::kSick) {
+    check_failing_twin();
+    check_verdict();
+  }
   if (over() || world_.now() < until_) return;
   if (phase_ == Phase::kBefore) return begin();
   if (phase_ == Phase::kSick) return end();
@@ -37,6 +40,13 @@ void Sickness::check_failing_twin() {
     return;
   world_.require(world_.oracle->backup() != victim_ || !world_.oracle->is_protected(),
                  "protected: the disk of {} fails its server", victim_->name());
+}
+
+// That loses nothing, but clients then depend on the sick machine.
+void Sickness::check_verdict() {
+  const replica::Record& record = world_.oracle->record();
+  world_.require(!must_not_prevail_ || record.backup || record.primary.name != victim_->name(),
+                 "sick: {} has put its sound partner out", victim_->name());
 }
 
 void Sickness::begin() {
@@ -57,6 +67,8 @@ void Sickness::begin() {
                 (is_primary || world_.scenario.settings.replicas_are_neighbours) &&
                 random.percent(40);
   passes_arp_ = choose("passes_arp", passes_arp_);
+  reaches_keeper_ = choose("reaches_keeper", false);
+  must_not_prevail_ = choose("must_not_prevail", false);
   if (passes_arp_) world_.filtered_percent = choose("ip_lost_percent", world_.filtered_percent);
   if (passes_arp_ && victim_ == world_.oracle->backup()) hold_up_arbiter(*world_.oracle->primary());
   phase_ = Phase::kSick;
@@ -84,6 +96,7 @@ void Sickness::afflict(int change) {
   switch (world_.scenario.ailment.value()) {
     case Ailment::kCard:
       for (size_t other = 0; other < kMaxMachines; ++other) {
+        if (reaches_keeper_ && other == world_.scenario.machines) continue;
         world_.link_cuts.at(index).at(other) += change;
         world_.link_cuts.at(other).at(index) += change;
       }

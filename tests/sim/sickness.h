@@ -24,6 +24,7 @@ class Sickness {
     return world_.script.choose("sickness." + name, drawn);
   }
   void check_failing_twin();
+  void check_verdict();
   void begin();
   void afflict(int change);
   void hold_up_arbiter(const Host& host);
@@ -35,7 +36,9 @@ class Sickness {
   Time until_ = kNever;  // the phase's end
   Host* victim_ = nullptr;
   bool must_stay_primary_ = false;
+  bool must_not_prevail_ = false;
   bool passes_arp_ = false;                     // though its card has failed
+  bool reaches_keeper_ = false;                 // likewise, so that it could get a vote
   std::optional<replica::Member> kept_backup_;  // if the sickness must not cost it its place
 };
 

@@ -48,7 +48,7 @@ class Test:
 
     def job(self, tally: Tally) -> Job:
         """Its programs must be built."""
-        cores = 1 if self.computes else self._properties.get("PROCESSORS", REAL_TIME_CORES)
+        cores = self._properties.get("PROCESSORS", 1 if self.computes else REAL_TIME_CORES)
         return Job(lambda: self._judge(tally), cores, expected_s(self.build.named(self.name)))
 
     def _run(self) -> Outcome:
