@@ -12,6 +12,8 @@
 #include "io/link/framing.h"
 #include "protocol/checkpoint/delta.h"
 #include "protocol/fleet/overview.h"
+#include "protocol/store/memory_disk.h"
+#include "protocol/store/promise_file.h"
 #include "protocol/wire/udp.h"
 #include "support/messages.h"
 
@@ -178,6 +180,29 @@ void seed_link_and_arbiter() {
   }
 }
 
+void seed_seats() {
+  ServingPair pair;
+  pair.kill('B');
+  ABREAST_CHECK(!pair.ask(*pair.client, "kept").empty());
+  for (char name : {'A', 'C'}) {
+    replica::Word word = pair.machine(name).node().seats().own_word();
+    word.record = pair.machine(name).kept_record();
+    seed("word", replica::encode_word(word));
+    const store::Promise promise = pair.machine(name).keeper_status().promise.value();
+    store::MemoryDisk disk;
+    store::write_promise_file(disk, promise);
+    seed("promise", disk.files.begin()->second.bytes);
+    seed("promise", as_bytes(promise.text));
+  }
+  // Each scene, with the lowest bit of each of a word's first numbers flipped in turn.
+  for (uint8_t scene = 0; scene < 12; ++scene) {
+    std::vector<Step> steps;
+    for (uint16_t place = scene * 8; place < 400; place += 96)
+      steps.push_back({static_cast<uint8_t>(place / 8), joined({bytes_of(place), Buffer{1}})});
+    seed("seat_words", joined({Buffer{scene}, input_of(steps)}));
+  }
+}
+
 void seed_board() {
   auto notice = [](const char* host) { return fleet::encode_notice({"m", host, 1, 2, 3}); };
   std::string presence = fleet::encode_presence({"h", "s", "primary", true, true, 2, "", 1, 9, 0});
@@ -233,9 +258,9 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): any fai
   using namespace abreast;
   ABREAST_CHECK(argc == 2);
   folder = argv[1];
-  for (auto write :
-       {seed_frames, seed_messages, seed_streams, seed_guest_records, seed_reports, seed_delta,
-        seed_link_and_arbiter, seed_board, seed_configuration, seed_state_records, seed_iso8583}) {
+  for (auto write : {seed_frames, seed_messages, seed_streams, seed_guest_records, seed_reports,
+                     seed_delta, seed_link_and_arbiter, seed_seats, seed_board, seed_configuration,
+                     seed_state_records, seed_iso8583}) {
     write();
   }
 }
