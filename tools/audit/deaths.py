@@ -78,5 +78,6 @@ def figures_of(verdict: Verdict) -> str:
     stalls_s = verdict.longest_stall_s
     return (
         f"{verdict.counts['deaths']} deaths, {verdict.counts[RELEASED_ALONE]} {RELEASED_ALONE}, "
-        f"longest stall {max(stalls_s.values(), default=0) * 1000:.0f} ms, at a plain kill {stalls_s['a kill'] * 1000:.0f} ms"
+        f"longest stall {max(stalls_s.values(), default=0) * 1000:.0f} ms, "
+        f"at a plain kill {stalls_s['a kill'] * 1000:.0f} ms"
     )
