@@ -24,7 +24,7 @@ struct Options {
 
 const std::map<std::string, std::string> kProgress = {
     {"preparing", "Loading the new build on this machine."},
-    {"preparing the backup", "Loading it on the backup, and on any spare."},
+    {"preparing the backup", "Sending it to the other machines."},
     {"cutting", "Taking a checkpoint to go back to."},
     {"settling", "Taking a checkpoint to go back to."},
     {"trying", "Ending the old build and starting the new one. Clients wait."},

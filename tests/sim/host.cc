@@ -110,6 +110,8 @@ void Host::crash(bool closes_connections) {
 
 void Host::wipe_disk() {
   if (settings_.stores) world_.oracle->holders().before_loss(*this);
+  // Two machines that lose their disks may take a build with them.
+  if (world_.oracle->holders().machines_robbed() <= 1) kept_releases_.clear();
   disk_.wipe();
 }
 

@@ -210,6 +210,9 @@ class Host final : public replica::Environment {
   void load_image_with(const store::LoadPlan& plan) override { start_loading(plan); }
   const replica::Release& guest_release() const override { return process_->release; }
   bool forget_release() override { return std::exchange(process_->release, {}).id != 0; }
+  const std::string& guest_files() const override;
+  void give_files(const std::string& address, const std::vector<std::string>& sets) override;
+  replica::Work giving() override { return process_->giving; }
   void prepare_next_guest(const replica::NextGuest& next) override;
   replica::Work preparation() override { return process_->preparation; }
   void discard_next_guest() override { ++process_->deploy_jobs; }
@@ -272,6 +275,9 @@ class Host final : public replica::Environment {
     replica::Release other_release;  // of the one that is prepared, or kept during its heir's trial
     replica::Work preparation;
     replica::Work trial_work;
+    replica::Work giving;
+    uint64_t gifts = 0;  // only the last of these counts
+    std::string files;   // see guest_files()
     Time deploy_asked_at{};
     uint64_t deploy_jobs = 0;  // only the last of these counts
     uint64_t accepted_release = 0;

@@ -8,6 +8,27 @@ namespace abreast::sim {
 
 using replica::Work;
 
+// Every machine has the first build installed.
+static std::string files_of(const replica::Release& release) {
+  return release.id == 0 ? "" : std::to_string(release.id);
+}
+
+const std::string& Host::guest_files() const { return process_->files = files_of(guest_release()); }
+
+void Host::give_files(const std::string& address, const std::vector<std::string>& sets) {
+  process_->giving = {};
+  auto finish = [this, address, sets, number = ++process_->gifts] {
+    if (process_->gifts != number) return;
+    Host& taker = *world_.hosts.at(address.at(0) - 'a');
+    process_->giving = {Work::kFailed, "The other machine was silent."};
+    if (!taker.answers(*this)) return;
+    for (const std::string& set : sets) taker.kept_releases_.insert(std::stoull(set));
+    process_->giving = {Work::kDone};
+    world_.count("builds that were given to a keeper");
+  };
+  world_.scheduler.after(world_.random.up_to(60ms), [post = mailbox(), finish] { post(finish); });
+}
+
 void Host::work_later(Work& work, Duration takes, std::function<Work()> job) {
   work = {};
   auto finish = [this, &work, job = std::move(job), number = ++process_->deploy_jobs] {
@@ -20,17 +41,14 @@ void Host::prepare_next_guest(const replica::NextGuest& next) {
   process_->other_release = next.release;
   if (next.is_heir) process_->deploy_asked_at = world_.now();
   work_later(process_->preparation, 60ms, [this, next]() -> Work {
-    // A build that a primary without a backup has deployed is on no other machine. If that one is
-    // lost, an operator copies the files, as the runbook says.
-    const auto has_build = [&](const auto& host) {
-      return host->kept_releases_.contains(next.release.id);
+    const auto has_them = [&](const std::string& address) {
+      const Host& other = *world_.hosts.at(address.at(0) - 'a');
+      return other.answers(*this) && other.kept_releases_.contains(next.release.id);
     };
-    const bool is_copied =
-        world_.oracle->primary() == nullptr && std::ranges::count_if(world_.hosts, has_build) == 1;
-    const bool has_files =
-        next.is_heir || is_copied || next.release.id == 0 ||
-        kept_releases_.contains(next.release.id) ||
-        (!next.source.empty() && world_.hosts.at(next.source[0] - 'a')->answers(*this));
+    const bool has_files = next.is_heir || next.release.id == 0 ||
+                           kept_releases_.contains(next.release.id) ||
+                           (!next.source.empty() && has_them(next.source)) ||
+                           std::ranges::any_of(next.seats, has_them);
     if (!has_files) return {Work::kFailed, "The other machine was silent."};
     kept_releases_.insert(next.release.id);
     return {Work::kDone};
@@ -47,7 +65,7 @@ std::optional<Buffer> Host::take_spares_message() {
 replica::Fingerprint Host::fingerprint_of(const replica::Release& release) {
   Digest programs{};
   copy_bytes(bytes_of(release.id + 1), programs.data());
-  return {.hashes = {{"programs", programs}}, .release = release};
+  return {.hashes = {{"programs", programs}}, .files = files_of(release), .release = release};
 }
 
 void Host::take_up_next_guest() {
@@ -124,6 +142,12 @@ void Host::watch_deploy() {
   if (deploy.stage != replica::DeployReport::Stage::kDone ||
       std::exchange(process_->accepted_release, deploy.order.release.id) == deploy.order.release.id)
     return;
+  const auto copies = std::ranges::count_if(world_.hosts, [&](const auto& host) {
+    return host->kept_releases_.contains(deploy.order.release.id);
+  });
+  world_.require(std::cmp_greater_equal(copies + world_.oracle->holders().machines_robbed(), 2) ||
+                     process_->node->record()->serves_alone,
+                 "P8: a build was accepted that only one machine has");
   world_.deploys->on_accepted(deploy.order.release);
   world_.reached(Step::kReleaseAccepted, *this);
 }

@@ -539,6 +539,87 @@ class ChangedMachines(DeployTest):
         self.wait_until_all_run(lab, release)
 
 
+class FilesOfALonePrimary(DeployTest):
+    """Whatever it has come to run since it lost its backup, the other two can run without it (P8)."""
+
+    cores = 2
+
+    def own_python(self):
+        return [shutil.copy(obliging.COMMAND[0], self.root / "python3"), *obliging.COMMAND[1:]]
+
+    def part(self, lab):
+        """The loser lives on, and can't join. Gives the winner."""
+        before = lab.status()
+        lab.fault("cut link")
+        lab.wait_new_epoch(before)
+        return lab.wait_for("answers", lambda status: status["serving"])["primary"]
+
+    def open_account(self, lab):
+        client = self.connect(lab, 30)
+        self.assertEqual(ask(client, "(balance := 900)"), 900)
+        return client
+
+    def assert_deployed_build_outlasts_it(self, lab):
+        winner = self.part(lab)
+        self.deploy(lab, command := self.own_python(), "--yes")
+        client = self.open_account(lab)
+        lab.fault(f"kill {winner}")
+        os.remove(command[0])
+        self.assertEqual(ask(client, "balance"), 900)
+
+    def test_a_deployed_build_outlasts_it(self):
+        self.assert_deployed_build_outlasts_it(self.start_lab(guest=obliging.COMMAND))
+
+    def test_also_without_storage(self):
+        self.assert_deployed_build_outlasts_it(self.start_lab(guest=obliging.COMMAND, storage="none"))
+
+    def test_so_does_an_update_that_a_restart_has_taken_up(self):
+        command = self.own_python()
+        lab = self.start_lab(guest=command)
+        lab.kill("b")
+        program = Path(command[0])
+        updated = program.read_bytes().replace(b"Fatal Python error", b"Fatal python error")
+        program.unlink()
+        program.write_bytes(updated)
+        program.chmod(0o755)
+        lab.output_of("a", "restart", "--yes")
+        client = self.open_account(lab)
+        lab.fault("kill a")
+        program.unlink()
+        self.own_python()
+        lab.fault("wipe a")
+        lab.fault("restart")
+        self.assertEqual(ask(client, "balance"), 900)
+
+    def test_a_build_that_the_keeper_cannot_store_is_refused_unless_the_operator_takes_the_risk(self):
+        lab = self.start_lab(guest=obliging.COMMAND)
+        sets = lab.state_folder("k") / "files"
+        shutil.rmtree(sets, ignore_errors=True)
+        sets.touch()
+        lab.kill("b")
+        client = self.open_account(lab)
+        self.assert_rolled_back(lab.deploy(self.own_python(), "--yes", *PATIENT), "cannot be given the new build")
+        self.assertEqual(ask(client, "balance"), 900)
+        lab.fault("kill k")
+        lab.wait_for("a pause", lambda status: not status["serving"])
+        lab.output_of("a", "serve-alone", "--yes")
+        self.assertEqual(ask(client, "balance"), 900)
+        self.deploy(lab, self.own_python(), "--yes")
+
+    def test_a_large_file_of_its_own_disk_costs_only_the_reads_of_that_file(self):
+        lab = self.start_lab(guest=obliging.COMMAND, set=["guest.files_mib=64"])
+        winner = self.part(lab)
+        (path := self.root / "report").write_bytes(b"x" * (32 << 20))
+        client = self.open_account(lab)
+        self.assertEqual(ask(client, f"os.read(report := os.open('{path}', os.O_RDONLY), 1)"), b"x")
+        lab.fault(f"kill {winner}")
+        away = path.rename(self.root / "away")
+        self.assertEqual(ask(client, "balance"), 900)
+        self.assertEqual(ask(client, "os.read(report, 1)"), "EIO")
+        away.rename(path)
+        self.assertEqual(ask(client, "os.read(report, 1), balance"), (b"x", 900))
+
+
 class LargeDeploys(DeployTest):
     storage = "none"
     cores = 4

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/poll.h"
+#include "io/dirty/write_protection.h"
 #include "io/link/link_greeting.h"
 
 namespace abreast::daemon {
@@ -12,6 +13,9 @@ namespace {
 constexpr size_t kPartBytes = 64 << 10;
 constexpr Duration kLongestSilence = 3s;
 constexpr Duration kLookEvery = 10ms;
+const std::string kGiving = "take";  // in the place of a set's name
+const std::string kLacking = "lacking";
+const std::string kKept = "kept";
 
 // Waits for `events` on `fd` until `is_done`, which is also given the chance to do the work.
 void await(int fd, short events, const std::stop_token& stop, const auto& is_done) {
@@ -63,19 +67,67 @@ Talk ask(const config::Link& link, const std::string& address, const std::string
   return talk;
 }
 
-}  // namespace
+void say_files(Talk& talk, const launch::GuestFiles& files) {
+  for (const launch::GuestFile& file : files) {
+    talk.say(file.path());
+    for (size_t at = 0; at < file.bytes().size(); at += kPartBytes)
+      talk.say(file.bytes().subspan(at, std::min(kPartBytes, file.bytes().size() - at)));
+    talk.say(Bytes());
+  }
+  talk.say(Bytes());
+}
 
-launch::GuestFiles fetch_files(const config::Link& link, const std::string& address,
-                               const std::string& name, const std::stop_token& stop) {
-  Talk talk = ask(link, address, name, stop);
+launch::GuestFiles hear_files(Talk& talk, const std::string& name) {
   launch::GuestFiles files;
   for (std::string path; !(path = talk.hear_text()).empty();) {
     Buffer bytes;
     for (Bytes part; !(part = talk.hear()).empty();) append(bytes, part);
     files.emplace_back(path, std::move(bytes));
   }
-  if (files.empty()) throw Error("The other machine has no copy of them.");
+  if (files.size() <= launch::kFirstOpenedFile || !name.ends_with(launch::contents_name(files)))
+    throw Error("The other machine has no copy of them.");
   return files;
+}
+
+std::string name_in(const std::string& folder) { return std::filesystem::path(folder).filename(); }
+
+void give_sets(Talk talk, const std::vector<std::string>& sets) {
+  for (const std::string& set : sets) {
+    talk.say(name_in(set));
+    if (talk.hear_text() == kLacking) {
+      const std::optional<launch::GuestFiles> files = machines_file_store().find(name_in(set));
+      if (!files) throw Error(fmt::format("This machine's copy, in {}, is damaged.", set));
+      say_files(talk, *files);
+    }
+    if (const std::string failure = talk.hear_text(); failure != kKept)
+      throw Error("It says: " + failure);
+  }
+  talk.say(Bytes());
+}
+
+// A fleet's services share the store, so none of them knows which sets are old.
+void take_sets(Talk& talk, bool removes_old_sets) {
+  const launch::FileStore store = machines_file_store();
+  for (std::string name; !(name = name_in(talk.hear_text())).empty();) {
+    const bool lacks_it = !store.find(name);
+    talk.say(lacks_it ? kLacking : kKept);
+    try {
+      if (lacks_it) store.keep(name, hear_files(talk, name));
+      if (removes_old_sets) store.note_deployed(name);
+      store.sync(name);
+    } catch (const Error& error) {
+      return talk.say(error.what());
+    }
+    talk.say(kKept);
+  }
+}
+
+}  // namespace
+
+launch::GuestFiles fetch_files(const config::Link& link, const std::string& address,
+                               const std::string& name, const std::stop_token& stop) {
+  Talk talk = ask(link, address, name, stop);
+  return hear_files(talk, name);
 }
 
 std::optional<replica::ServiceDescription> fetch_description(const config::Link& link,
@@ -83,18 +135,42 @@ std::optional<replica::ServiceDescription> fetch_description(const config::Link&
   return replica::decode_description(ask(link, address, "", {}).hear_text());
 }
 
-void serve_files(io::TlsStream stream, const launch::FileStore& store,
-                 const replica::ServiceDescription& service, const std::stop_token& stop) {
-  Talk talk{std::move(stream), stop};
-  const std::string name = std::filesystem::path(talk.hear_text()).filename();
-  if (name.empty()) return talk.say(replica::encode_description(service));
-  for (const launch::GuestFile& file : store.find(name).value_or(launch::GuestFiles{})) {
-    talk.say(file.path());
-    for (size_t at = 0; at < file.bytes().size(); at += kPartBytes)
-      talk.say(file.bytes().subspan(at, std::min(kPartBytes, file.bytes().size() - at)));
-    talk.say(Bytes());
+launch::FileStore machines_file_store() {
+  return launch::FileStore(config::state_folder() / "files");
+}
+
+replica::Work progress_of(const std::shared_future<void>& job) {
+  using replica::Work;
+  if (job.wait_for(0s) != std::future_status::ready) return {};
+  try {
+    job.get();
+    return {Work::kDone};
+  } catch (const std::exception& error) {
+    return {Work::kFailed, error.what()};
+  } catch (const dirty::GuestGone&) {
+    return {Work::kFailed, "The guest died."};
   }
-  talk.say(Bytes());
+}
+
+void FileCourier::answer(io::TlsStream stream, std::optional<replica::ServiceDescription> service) {
+  answers_.add(JobThread::Job([stream = std::move(stream), service = std::move(service),
+                               in_fleet = config_.in_fleet()](const std::stop_token& stop) mutable {
+    Talk talk{std::move(stream), stop};
+    const std::string asked = talk.hear_text();
+    if (asked == kGiving) return take_sets(talk, !in_fleet);
+    if (asked.empty()) return talk.say(service ? replica::encode_description(*service) : "");
+    say_files(talk, machines_file_store().find(name_in(asked)).value_or(launch::GuestFiles{}));
+  }));
+}
+
+void FileCourier::give(const std::string& address, const std::vector<std::string>& sets,
+                       const Credentials& credentials) {
+  std::exchange(unwanted_, {}).request_stop();
+  giving_ = gifts_.add(JobThread::Job(
+      [this, address, sets, credentials, stop = unwanted_.get_token()](const std::stop_token&) {
+        const ConfigWithCredentials config(config_, credentials);
+        give_sets(ask(config.get().link, address, kGiving, stop), sets);
+      }));
 }
 
 }  // namespace abreast::daemon

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "daemon/loop/kept_record.h"
+#include "daemon/loop/file_courier.h"
 
 namespace abreast::daemon {
 namespace {
@@ -32,7 +32,7 @@ fs::path path_on_disk(const launch::GuestFiles& files, size_t index,
 
 }  // namespace
 
-GuestOrigin::GuestOrigin() : store_(state_folder() / "files") {}
+GuestOrigin::GuestOrigin() : store_(machines_file_store()) {}
 
 void GuestOrigin::start(std::optional<launch::GuestProcess>& guest,
                         launch::GuestProcess::Options options) {
@@ -66,6 +66,7 @@ void GuestOrigin::start(std::optional<launch::GuestProcess>& guest,
   }
   keep(files);
   held_ = name_.empty() ? Descriptor() : store_.hold(name_);
+  kept_folder_ = has_kept_files() ? folder() : "";
 }
 
 void GuestOrigin::start_only_from(const std::string& name,

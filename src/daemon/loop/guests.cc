@@ -17,18 +17,6 @@ using replica::Work;
 constexpr Duration kGuestParksWithin = 20s;
 constexpr Duration kLookEvery = 10ms;
 
-Work progress_of(const std::shared_future<void>& job) {
-  if (job.wait_for(0s) != std::future_status::ready) return {};
-  try {
-    job.get();
-    return {Work::kDone};
-  } catch (const std::exception& error) {
-    return {Work::kFailed, error.what()};
-  } catch (const dirty::GuestGone&) {
-    return {Work::kFailed, "The guest died."};
-  }
-}
-
 void await_first_park(launch::GuestProcess& guest, const std::stop_token& stop) {
   Buffer record(wire::kMaxRecordBytes);
   for (const Time end = Clock::now() + kGuestParksWithin; !guest.output().read(record);) {
@@ -134,6 +122,17 @@ void Guests::launch(One& one, const replica::NextGuest& next, Options options,
       spdlog::warn("{} Trying the files that are installed here.", error.what());
     }
   }
+  // The files that are installed here may do as well.
+  for (const std::string& seat : next.seats) {
+    if (name.empty() || store.find(name)) break;
+    spdlog::info("Asking {} for the server's files.", seat);
+    try {
+      const ConfigWithCredentials config(config_, credentials);
+      store.keep(name, fetch_files(config.get().link, seat, name, stop));
+    } catch (const Error& error) {
+      spdlog::warn(error.what());
+    }
+  }
   if (next.is_heir) {
     one.inheritance = memory_file_with("");
     options.last_files_fd = one.inheritance.get();
@@ -216,15 +215,6 @@ void Guests::thaw() {
   // To free what may be all of the server's files takes a while.
   jobs_.add(JobThread::Job(
       [files = std::move(present_->inheritance)](const auto&) mutable { files = Descriptor(); }));
-}
-
-void Guests::send_files(io::TlsStream stream) {
-  const replica::ServiceDescription service{.fingerprint = present_->fingerprint(),
-                                            .mode = config_.service.mode};
-  courier_.add(JobThread::Job([stream = std::move(stream), store = origin().store(),
-                               service](const std::stop_token& stop) mutable {
-    serve_files(std::move(stream), store, service, stop);
-  }));
 }
 
 }  // namespace abreast::daemon

@@ -5,7 +5,6 @@
 #include "daemon/loop/guest_origin.h"
 #include "daemon/loop/job_thread.h"
 #include "io/dirty/trial_image.h"
-#include "io/link/tls_stream.h"
 #include "protocol/environment/deploy_port.h"
 
 namespace abreast::daemon {
@@ -17,7 +16,7 @@ class Guests {
 
   // Both must outlive it.
   Guests(const config::Config& config, const Doorbell& doorbell)
-      : config_(config), jobs_("deploy", doorbell), courier_("courier", doorbell) {}
+      : config_(config), jobs_("deploy", doorbell) {}
   ~Guests() { end_deploy(); }
 
   launch::GuestProcess& present() const { return present_->process.value(); }
@@ -55,9 +54,6 @@ class Guests {
   replica::Work trial_work();
   void thaw();
 
-  // Answers a machine that lacks a set of files.
-  void send_files(io::TlsStream stream);
-
  private:
   struct One {
     replica::Fingerprint fingerprint() const;
@@ -84,7 +80,6 @@ class Guests {
   bool has_started_one_ = false;
   bool is_passing_ = false;
   JobThread jobs_;
-  JobThread courier_;
 };
 
 }  // namespace abreast::daemon

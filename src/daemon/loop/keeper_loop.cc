@@ -45,9 +45,13 @@ KeeperEnding KeeperLoop::run() {
   }
 }
 
-// Whoever dials for a link, a mount's tunnel or the server's files is hung up on.
+// Whoever dials for a link or a mount's tunnel is hung up on.
 void KeeperLoop::read_mailboxes() {
-  while (auto event = environment_.broker().poll()) deliver_testimony(*event, node_);
+  while (auto event = environment_.broker().poll()) {
+    if (auto* asker = std::get_if<io::AskedForFiles>(&*event))
+      environment_.courier().answer(std::move(asker->stream), std::nullopt);
+    deliver_testimony(*event, node_);
+  }
   while (auto reply = environment_.take_arbiters_reply(node_))
     node_.on_arbiter_reply(from_etcd(reply->first, std::move(reply->second)));
   questions_.answer_all([this](const std::string& command) { return answer(command); });

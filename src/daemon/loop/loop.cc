@@ -223,8 +223,11 @@ bool Loop::read_guest(Time now) {
 
 void Loop::read_mailboxes() {
   environment_.link().deliver_events(node_);
-  for (io::TlsStream& asker : environment_.link().take_file_askers())
-    environment_.guests().send_files(std::move(asker));
+  for (io::TlsStream& asker : environment_.link().take_file_askers()) {
+    environment_.courier().answer(
+        std::move(asker),
+        {{.fingerprint = environment_.guest_fingerprint(), .mode = config_.service.mode}});
+  }
   while (auto reply = environment_.take_arbiters_reply(node_)) {
     if (environment_.restart_watch().on_reply(reply->first, reply->second, node_)) continue;
     node_.on_arbiter_reply(from_etcd(reply->first, std::move(reply->second)));

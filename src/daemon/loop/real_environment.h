@@ -166,6 +166,11 @@ class RealEnvironment final : public SeatEnvironment {
 
   const replica::Release& guest_release() const override { return guests_.release(); }
   bool forget_release() override { return guests_.forget_release(); }
+  const std::string& guest_files() const override { return guests_.origin().kept_folder(); }
+  void give_files(const std::string& address, const std::vector<std::string>& sets) override {
+    courier().give(address, sets, upkeep().credentials());
+  }
+  replica::Work giving() override { return courier().giving(); }
   void prepare_next_guest(const replica::NextGuest& next) override;
   replica::Work preparation() override { return guests_.preparation(); }
   void discard_next_guest() override { guests_.discard_next(); }

@@ -2,6 +2,7 @@
 // other seats, what it keeps for them, the arbiter, and the process itself.
 #pragma once
 
+#include "daemon/loop/file_courier.h"
 #include "daemon/loop/stop_order.h"
 #include "daemon/loop/upkeep.h"
 #include "daemon/loop/wall_clock_reader.h"
@@ -20,6 +21,7 @@ class SeatEnvironment : public replica::Environment {
   const Doorbell& doorbell() const { return doorbell_; }  // rung by every other thread
   io::LinkBroker& broker() { return broker_; }
   io::EtcdWorker& etcd() { return etcd_; }
+  FileCourier& courier() { return courier_; }
   StopWatch& stop_watch() { return stop_watch_; }
   const StopWatch& stop_watch() const { return stop_watch_; }
   const Upkeep& upkeep() const { return upkeep_; }
@@ -86,6 +88,7 @@ class SeatEnvironment : public replica::Environment {
   const std::unique_ptr<disk::StoreThread> store_thread_;
   const uint64_t keeping_limit_bytes_;
   disk::KeeperThreads keeper_threads_;
+  FileCourier courier_{config_, doorbell_};
   Upkeep upkeep_;  // after all that it renews
 };
 

@@ -14,14 +14,18 @@ void Deploy::keep_only_ends_of_connections() {
   });
 }
 
-void ReleaseFollower::want(const Fingerprint& theirs, const std::string& source) {
+void ReleaseFollower::want(const Fingerprint& theirs, const std::string& source,
+                           std::vector<std::string> seats) {
   if (wanted_ && wanted_->release == theirs.release && wanted_->hashes == theirs.hashes &&
       (progress().state == Work::kDone ||
        (progress().state == Work::kUnderWay && source == source_)))
     return;
   wanted_ = theirs;
   source_ = source;
-  port_.prepare_next_guest({.release = theirs.release, .files = theirs.files, .source = source});
+  port_.prepare_next_guest({.release = theirs.release,
+                            .files = theirs.files,
+                            .source = source,
+                            .seats = std::move(seats)});
 }
 
 void ReleaseFollower::forget() {

@@ -13,7 +13,7 @@ struct DeployReport {
   enum class Stage {
     kNone,
     kPreparing,        // this machine starts the new build, which parks before main()
-    kPreparingBackup,  // and so do the backup and its spare, which fetch any files that they lack
+    kPreparingBackup,  // so do the backup and its spare, or else a keeper is given its files
     kCutting,          // the checkpoint to go back to
     kSettling,         // clients wait from here on. What came before that checkpoint is leaving
     kTrying,           // see BuildTrial
@@ -58,8 +58,9 @@ class ReleaseFollower {
   explicit ReleaseFollower(DeployPort& port) : port_(port) {}
 
   // Does nothing if that release is ready or on its way from there. `source` is a machine that has
-  // its files.
-  void want(const Fingerprint& theirs, const std::string& source);
+  // its files. See NextGuest for `seats`.
+  void want(const Fingerprint& theirs, const std::string& source,
+            std::vector<std::string> seats = {});
   void forget();
   bool wants_any() const { return wanted_.has_value(); }
   // Only while one is wanted.

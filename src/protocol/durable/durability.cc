@@ -68,7 +68,7 @@ void Durability::lead(const Situation& situation) {
   keep_keeper(situation);
 
   const uint64_t own = held_by(disk_.saved(), UINT64_MAX);
-  const uint64_t kept = is_alone_ ? UINT64_MAX : keeper_.kept();
+  const uint64_t kept = is_alone_ ? UINT64_MAX : situation.files_are_held ? keeper_.kept() : 0;
   const uint64_t partners = is_paired_ ? held_by(*partners_, twin_has_) : 0;
   clearance_ = {
       .without_backup = std::min(own, kept), .primarys = own, .primarys_disk = disk_.saved().state};

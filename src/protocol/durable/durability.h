@@ -27,7 +27,8 @@ class Durability {
     bool makes_commits = false;     // a server that is starting doesn't yet
     bool makes_way = false;         // for a successor, which must overtake the keeper
     bool has_joiner = false;
-    bool is_paired = false;  // the record names the partner
+    bool is_paired = false;      // the record names the partner
+    bool files_are_held = true;  // by a second seat: see FileCopies
     uint64_t last_cut = 0;
     uint64_t covered = 0;  // see OutputGate
   };
@@ -63,6 +64,8 @@ class Durability {
   // No other seat holds what leaves just now.
   bool is_alone() const { return is_alone_; }
   const KeeperChoice& keeper() const { return keeper_; }
+  // The keeper is getting the whole image.
+  bool grows_tail() const { return grows_tail_; }
   // So that a checkpoint is due, though no output waits for one.
   bool anchor_is_old() const { return anchor_is_old_; }
   // Both disks could replay their input logs from a checkpoint of that batch.

@@ -22,6 +22,8 @@ struct NextGuest {
   // Or else it is the heir of the present guest, and starts from this machine's disk.
   bool is_heir = false;
   bool drops_store = false;
+  // Or, for a state from a disk or a keeper: the other seats, one of which may have those files.
+  std::vector<std::string> seats;
 };
 
 // What a server that has ended leaves to its heir.
@@ -45,6 +47,17 @@ class DeployPort {
   }
   // The next start_guest() is of the configuration's command. Says whether that is a change.
   virtual bool forget_release() { return false; }
+
+  // As Fingerprint::files, but empty if this machine has no copy of them that it could give.
+  virtual const std::string& guest_files() const {
+    static const std::string none;
+    return none;
+  }
+  // Sees to it that the machine at that address has those sets of files on its disk. It replaces
+  // any other such work.
+  virtual void give_files(const std::string& /*address*/,
+                          const std::vector<std::string>& /*sets*/) {}
+  virtual Work giving() { return {Work::kDone}; }
 
   // Starts a second guest, which parks and waits. It replaces any other such, and lasts until it is
   // used or discarded, or until start_guest().

@@ -10,11 +10,16 @@ namespace abreast::replica {
 // Another program brings other libraries and another layout, and listing them all helps nobody.
 constexpr size_t kMaxNamed = 4;
 
-static std::string what_to_copy(std::string_view ours, std::string_view theirs) {
-  const size_t slash = ours.rfind('/');
-  if (slash == ours.npos || theirs.empty() || theirs.ends_with(ours.substr(slash))) return "";
-  return fmt::format("; to run the same files here, copy the folder {} from there into {}", theirs,
-                     ours.substr(0, slash));
+bool names_other_files(const Fingerprint& ours, const Fingerprint& theirs) {
+  const size_t slash = ours.files.rfind('/');
+  return slash != std::string::npos && !theirs.files.empty() &&
+         !theirs.files.ends_with(std::string_view(ours.files).substr(slash));
+}
+
+static std::string what_to_copy(const Fingerprint& ours, const Fingerprint& theirs) {
+  if (!names_other_files(ours, theirs)) return "";
+  return fmt::format("; to run the same files here, copy the folder {} from there into {}",
+                     theirs.files, ours.files.substr(0, ours.files.rfind('/')));
 }
 
 bool Release::can_stand_for(const Release& wanted) const {
@@ -47,7 +52,7 @@ std::optional<std::string> obstacle_to_joining(const Fingerprint& joiner,
     const bool copies_may_help = std::ranges::count(unmatched, kCommandsPhrase,
                                                     &decltype(unmatched)::value_type::first) == 0;
     return fmt::format("the two guests' {} differ{}", fmt::join(differing, ", and their "),
-                       copies_may_help ? what_to_copy(joiner.files, primary.files) : "");
+                       copies_may_help ? what_to_copy(joiner, primary) : "");
   }
 
   std::vector<std::string> lacking;

@@ -47,6 +47,8 @@ struct Fingerprint {
 };
 
 bool runtimes_differ(const Fingerprint& one, const Fingerprint& other);
+// Whether `theirs` has a set of files, which is not that of `ours`.
+bool names_other_files(const Fingerprint& ours, const Fingerprint& theirs);
 
 // Why the joiner's guest can't be overwritten with the primary's, if it can't. The joiner's
 // processor may have more features: its guest will know only of the primary's.

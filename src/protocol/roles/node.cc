@@ -115,6 +115,7 @@ Time Node::advance_role() {
   replica_.environment.expect_warm_joiner(replica_.clocks.now < replica_.other_spare_fed_at +
                                                                     tuning::kWarmJoinerComesWithin);
   replica_.disk.advance();
+  if (replica_.session) replica_.file_copies.note_pair(replica_.session->record(), replica_.self);
   replica_.crash_trial.on_saved(replica_.disk.saved().position.batch);
   Time next = role_->advance();
   if (!replica_.input_queue.empty() && role_->wants_packets()) next = replica_.clocks.now;

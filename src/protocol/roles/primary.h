@@ -129,7 +129,11 @@ class Primary : public Role {
   void describe_disks(Status& status) const;
 
   // A deploy, in primary_deploy.cc.
+  bool files_are_held() const;
+  const OtherSeat* taker_of_files() const;
+  void supply_files();
   Time keep_deploy();
+  void await_taker();
   std::optional<std::string> hindrance_to_deploy() const;
   void offer_release();
   void on_release_answer(const ReleaseAnswer& answer);

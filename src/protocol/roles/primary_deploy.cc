@@ -11,8 +11,31 @@ using Stage = Deploy::Stage;
 constexpr Duration kPreparedWithin = 2min;
 // A disk may have left the checkpoint out, and then what it covers waits for the next.
 constexpr Duration kSettlesWithin = 50ms;
+constexpr const char* kNobodyTakesBuild =
+    "No other machine is there to be given the new build. Start one, or first run `abreast "
+    "serve-alone`.";
 
 }  // namespace
+
+bool Primary::files_are_held() const {
+  return stage_ >= PartnerStage::kEnrolled ||
+         replica_.file_copies.are_on_second_seat(session_.record());
+}
+
+// Null if there is no keeper, or that is silent.
+const OtherSeat* Primary::taker_of_files() const {
+  for (const OtherSeat& seat : replica_.seats.others()) {
+    if (seat.name == durability_.keeper().name() && seat.is_heard) return &seat;
+  }
+  return nullptr;
+}
+
+// While the loser has them they would only hold a short tail up. A whole log outlasts the loser.
+void Primary::supply_files() {
+  if (!durability_.keeper().is_on() || (files_are_held() && !durability_.grows_tail())) [[likely]]
+    return;
+  if (const OtherSeat* taker = taker_of_files()) replica_.file_copies.supply(*taker);
+}
 
 std::optional<std::string> Primary::request_deploy(const DeployOrder& order) {
   if (deploy_.is_under_way() || !deploy_.output.empty()) return "A deploy is under way already.";
@@ -42,6 +65,7 @@ std::optional<std::string> Primary::request_deploy(const DeployOrder& order) {
 
 // Says when to call again at the latest.
 Time Primary::keep_deploy() {
+  if (deploy_.stage != Stage::kPreparingBackup && !deploy_.holds_guest()) supply_files();
   if (!deploy_.is_under_way()) [[likely]]
     return Time::max();
   if (const auto hindrance = deploy_.stage <= Stage::kTrying ? hindrance_to_deploy() : std::nullopt)
@@ -49,6 +73,9 @@ Time Primary::keep_deploy() {
   switch (deploy_.stage) {
     case Stage::kPreparing:
       offer_release();
+      break;
+    case Stage::kPreparingBackup:
+      if (!peer_) await_taker();
       break;
     case Stage::kSettling:
       begin_trial();
@@ -82,10 +109,25 @@ void Primary::offer_release() {
   const Work work = replica_.environment.preparation();
   if (work.state == Work::kFailed) give_up_deploy(work.failure);
   if (work.state != Work::kDone) return;
-  if (!peer_) return cut_for_deploy();
+  if (!peer_ && durability_.is_alone()) return cut_for_deploy();
   deploy_.stage = Stage::kPreparingBackup;
-  replica_.environment.log("The backup loads the new build.");
-  peer_->send(0, ReleaseOffer{replica_.environment.next_fingerprint()});
+  const Fingerprint next = replica_.environment.next_fingerprint();
+  if (peer_) {
+    replica_.environment.log("The backup loads the new build.");
+    return peer_->send(0, ReleaseOffer{next});
+  }
+  const OtherSeat* taker = taker_of_files();
+  if (taker == nullptr) return give_up_deploy(kNobodyTakesBuild);
+  replica_.environment.log(fmt::format("{} is given the new build.", taker->name));
+  replica_.file_copies.give(*taker, next.files);
+}
+
+// Before the trial, so that no client waits for the files, and a failure costs nothing.
+void Primary::await_taker() {
+  const Work work = replica_.file_copies.progress();
+  if (work.state == Work::kDone) cut_for_deploy();
+  if (work.state == Work::kFailed)
+    give_up_deploy("The keeper cannot be given the new build. " + work.failure);
 }
 
 void Primary::on_release_answer(const ReleaseAnswer& answer) {

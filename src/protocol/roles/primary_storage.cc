@@ -16,6 +16,7 @@ void Primary::update_clearance() {
                     .makes_way = stall_ != Stall::kNone,
                     .has_joiner = peer_.has_value(),
                     .is_paired = stage_ >= PartnerStage::kEnrolled,
+                    .files_are_held = files_are_held(),
                     .last_cut = last_cut_.batch,
                     .covered = gate.covered()});
   seats.note_cleared(durability_.cleared());
@@ -303,6 +304,10 @@ std::string Primary::note_on_wait() const {
         "No answer can leave, since the service is stored, and no machine with storage is there. "
         "Start {0}, or give another machine storage. To turn storage off, start {0} without it.",
         session_.record().disks.front().machine);
+  }
+  if (!files_are_held() && !replica_.file_copies.trouble().empty()) {
+    return fmt::format("No answer can leave, since {} cannot be given the server's program. {}",
+                       keeper.name(), replica_.file_copies.trouble());
   }
   if (durability_.partners_absence() > DiskHealth::kLate && !keeper.stands_in()) {
     return "No answer can leave, since the backup's disk is slow or failing, and the third seat is "

@@ -5,6 +5,7 @@
 #include "protocol/datapath/input_queue.h"
 #include "protocol/datapath/service_clock.h"
 #include "protocol/deploy/deploy.h"
+#include "protocol/deploy/file_copies.h"
 #include "protocol/durable/crash_trial.h"
 #include "protocol/durable/own_disk.h"
 #include "protocol/egress/egress.h"
@@ -84,6 +85,7 @@ struct Replica {
   Switchover switchover;
   Deploy deploy;
   ReleaseFollower follower{environment};
+  FileCopies file_copies{environment, clocks};
   std::optional<InheritedLink> inherited_link;  // only while one role is replaced by the next
   bool hands_on_table = false;                  // likewise: `comparator` is of use to the next
   bool took_over_from_stuck_guest = false;      // likewise

@@ -145,6 +145,11 @@ void Spare::recover() {
   if (recovery_.step() == Recovery::Step::kReady && replica_.guest) load();
 }
 
+// The server was started anew after an update that this machine has not had.
+static bool lacks_files(const Fingerprint& ours, const Fingerprint& theirs) {
+  return ours.hashes != theirs.hashes && names_other_files(ours, theirs);
+}
+
 void Spare::load() {
   const ServiceDescription& service = recovery_.service();
   const bool keeps_guest =
@@ -161,6 +166,8 @@ void Spare::load() {
     // The next spare's guest is of that release from its start.
     if (!takes_up_release(service.fingerprint, "") || guest_is_overwritten_) return;
     if (starts_guest_like(service.fingerprint, replica_.settings.mode)) return;
+    if (lacks_files(replica_.environment.guest_fingerprint(), service.fingerprint))
+      return void(takes_up_files(service.fingerprint, ""));
   }
   if (auto obstacle = obstacle_to_twin(service.fingerprint, replica_.settings.mode))
     return recovery_.refuse(
@@ -402,9 +409,18 @@ bool Spare::takes_up_release(const Fingerprint& theirs, const std::string& sourc
   if (replica_.environment.guest_release().can_stand_for(theirs.release) &&
       (source.empty() || !lacks_runtime(replica_.environment, theirs)))
     return true;
+  return takes_up_files(theirs, source);
+}
+
+// With no `source`, the machine that ran them may be lost. It has given them to some other seat.
+bool Spare::takes_up_files(const Fingerprint& theirs, const std::string& source) {
   if (!replica_.follower.is_ready_for(theirs.release.id)) {
     if (!awaits_release()) {
-      replica_.follower.want(theirs, source);
+      std::vector<std::string> seats;
+      for (const OtherSeat& seat : replica_.seats.others()) {
+        if (source.empty() && seat.is_heard) seats.push_back(seat.address);
+      }
+      replica_.follower.want(theirs, source, std::move(seats));
       release_failed_at_ = Time::min();
     }
     release_wanted_in_ = record_ ? record_->epoch : 0;

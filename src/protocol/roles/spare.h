@@ -70,6 +70,7 @@ class Spare : public Role {
   bool on_feed_offer(const FeedOffer& offer, uint64_t epoch);
   std::optional<std::string> obstacle_to_twin(const Fingerprint& theirs, Mode mode) const;
   bool takes_up_release(const Fingerprint& theirs, const std::string& source);
+  bool takes_up_files(const Fingerprint& theirs, const std::string& source);
   bool awaits_release();
   void on_release_offer(const ReleaseOffer& offer);
   void answer_release_offer();
