@@ -139,7 +139,7 @@ Nothing was found in `store/keeper.cc`, `tail_sender.cc`, `trail.cc` or the form
 | loosening | verdict | why |
 |---|---|---|
 | No second disk is spoilt beside a put-back one | **A true limit, drawn too wide** | Two holders that both go back are a limit. But a disk is only put back to below another machine's synced floor (`tests/sim/arbiter.cc:139`), so a third machine can often show it, and the right result is a refusal. Now that is never demanded. Allow the fault, and excuse it only where no machine that is left knew better |
-| An operator copies a lone deploy's files | **Hides a bug** | Answers leave that the other two machines can't serve, which breaks P8. It applies with `only_faulty` too, where no operator is said to help. The runbook has no such step, though the comment says so. Refuse that deploy without a flag that names the risk, or send the files first |
+| An operator copies a lone deploy's files | **Hid a bug,** and is gone | Answers left that the other two machines couldn't serve, which broke P8. Now [a second seat has the program](a-second-seat-has-the-program.md) first |
 | A join may reorder bytes that wait for a keeper | True limit | TCP puts them in order, and P1, P2's values and P8 are still checked. But every join without storage now has a keeper, and `may_have_gaps` is set for every stream, so little is left of that check |
 | A killed backup's shadow counts until it hears of the kill | True limit | No protocol can act on a death that it hasn't heard of. That kill is the one fault, and the primary has everything |
 | No recovery is demanded if a seat is lost before the pair is protected | **A true limit, drawn too wide** | Fewer than three seats are a limit, and the comment says that. The code waits for `protected`, which also needs a whole backup (`tests/sim/oracle.cc:88`). It should go by the seats |
