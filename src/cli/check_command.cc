@@ -178,9 +178,15 @@ bool check_joining(const config::Config& config, const std::vector<config::Confi
   } catch (const Error& error) {
     return doubt(error);
   }
-  const Installed installed{config.machine.name, replica::own_versions(),
-                            launch::hosted_interfaces(), config.storage.is_on(),
-                            config.is_keeper() || config.service.keeper};
+  const auto has_keeper = [](const config::Config& each) {
+    return each.is_keeper() || each.service.keeper;
+  };
+  const Installed installed{config.machine.name,
+                            replica::own_versions(),
+                            launch::hosted_interfaces(),
+                            config.storage.is_on(),
+                            std::ranges::all_of(services, has_keeper),
+                            config.in_fleet()};
   for (const replica::Testimony& running : heard) {
     if (const auto obstacle = obstacle_to_upgrade(installed, running)) throw Error(*obstacle);
     if (!running.record || config.in_fleet()) continue;

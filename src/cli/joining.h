@@ -11,8 +11,9 @@ struct Installed {
   std::string machine;
   replica::Versions versions;
   std::set<std::string> hosted_interfaces;
-  bool stores = false;  // by its settings, as is the next
+  bool stores = false;  // by its settings, as are the next
   bool has_keeper = false;
+  bool in_fleet = false;
 };
 
 // Says what stands in the way, and what to do. `running` may be this machine's own process.

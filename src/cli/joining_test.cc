@@ -9,8 +9,9 @@ using testing::HasSubstr;
 
 // What 0.4.0 on the machine a makes of a replica's testimony, as that crosses the link.
 std::string verdict_on(const std::optional<replica::Versions>& versions, const char* name = "b",
-                       bool stores = true, bool has_keeper = false) {
-  const Installed installed{"a", {"0.4.0", {40, 41}, 2}, {"of 0.3", "of 0.4"}, stores, has_keeper};
+                       bool stores = true, bool has_keeper = false, bool in_fleet = false) {
+  const Installed installed{
+      "a", {"0.4.0", {40, 41}, 2}, {"of 0.3", "of 0.4"}, stores, has_keeper, in_fleet};
   const replica::Member member{name, "192.0.2.1:7400", 1};
   const std::string text = encode_testimony(replica::Testimony{
       .witness = member, .record = replica::Record{.primary = member}, .versions = versions});
@@ -41,6 +42,8 @@ TEST(Joining, AServiceFromBeforeSeatsIsToldWhichStepComesNext) {
   EXPECT_THAT(verdict_on(old, "b", false), HasSubstr("first turn storage on"));
   EXPECT_THAT(verdict_on(old, "b", true), HasSubstr("add a keeper. Then run `abreast stop`"));
   EXPECT_THAT(verdict_on(old, "b", true, true), HasSubstr("no seats. Run `abreast stop`"));
+  EXPECT_THAT(verdict_on(old, "b", false, false, true), HasSubstr("Give each service a keeper"));
+  EXPECT_THAT(verdict_on(old, "b", false, true, true), HasSubstr("no seats. Restart each machine"));
 }
 
 TEST(Joining, ARuntimeThatIsTwoReleasesOldNeedsADeployFirst) {

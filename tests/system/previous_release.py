@@ -2,13 +2,17 @@
 
 import os
 import re
+import shutil
+import signal
 import socket
 import struct
+import tempfile
 import time
 from pathlib import Path
 
 from lab import arbiter, processes
-from lab.layout import built
+from lab.fleet import SMALL_PAIRS, loads
+from lab.layout import ROOT, built
 from lab.single_faults import wait_steady
 from lab.state import State
 from support import obliging
@@ -16,15 +20,16 @@ from support.obliging import ask
 from test_deploy import PATIENT, storing
 from test_input_log import COUNTER, SELDOM, UNREAD_CODE, InputLogTest
 from test_signal import reload
+from test_upkeep import change_settings
 
 
 def previous():
     return str(Path(os.environ["PREVIOUS_BUILD"], "abreast").resolve())
 
 
-def install(lab, program):
+def install(lab, program, machines=None):
     with State.edit(lab.layout) as state:
-        for machine in state.machines:
+        for machine in machines or state.machines:
             state.nodes[machine].command[0] = program
 
 
@@ -33,41 +38,64 @@ def offered_window(client):
     return struct.unpack_from("I", client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 256), 228)[0]
 
 
-class PreviousRelease(InputLogTest):
+class PreviousReleaseTest(InputLogTest):
     def start_previous(self, **options):
         """A lab that the previous release has created, without seats. Gives also the step that upgrades it."""
         lab = self.start_lab(unstarted=True, **options)
-        files = {file: file.read_text() for file in map(Path, map(lab.layout.configuration, lab.state().machines))}
+        paths = [*map(Path, map(lab.layout.configuration, lab.state().machines))]
+        files = {file: file.read_text() for file in (*paths, *Path(lab.layout.folder).glob("services/*"))}
         for file, text in files.items():
             file.write_text(re.sub(r"(?m)^keeper = .*$", "", text))
         with State.edit(lab.layout) as state:
             keepers, state.keepers = state.keepers, []
 
-        def upgrade():
+        def upgrade(machines=None):
+            others = set(lab.state().machines) - set(machines) if machines else ()
             for file, text in files.items():
-                file.write_text(text)
-            install(lab, built("abreast"))
+                for line in re.findall(r"(?m)^keeper = .*$", text):
+                    if line not in file.read_text() and file.stem not in others:
+                        file.write_text(file.read_text().replace("[service]\n", f"[service]\n{line}\n"))
+            install(lab, built("abreast"), machines)
             with State.edit(lab.layout) as state:
                 state.keepers = keepers
 
         install(lab, previous())
         lab.fault("wipe arbiter")
         lab.wait_for("etcd", lambda _: arbiter.is_healthy(lab.state()), 30)
-        lab.output_of("a", "create")
+        for service, machine in zip(lab.state().services or [None], lab.state().machines):
+            lab.output_of(machine, "create", *(["--service", service] if service else []))
         lab.restart(30)
         return lab, upgrade
 
+    def refusal(self, lab, machine="a"):
+        return lab.run_on(machine, [built("abreast"), "check", "--join"]).stderr
+
+    def tmpfs(self):
+        return self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))
+
+    def restart_one(self, lab, machine):
+        """As `systemctl restart` does."""
+        process = lab.state().nodes[machine].process
+        lab.fault(f"stop {machine}")
+        processes.wait_until_gone([process], 60)
+        self.boot(lab, machine)
+
+    def stop_and_upgrade(self, lab, upgrade):
+        self.assertIn("add a keeper. Then run `abreast stop`", self.refusal(lab))
+        running = [node.process for name, node in lab.state().nodes.items() if name in lab.state().machines]
+        upgrade()
+        self.assertIn("no seats. Run `abreast stop`" if lab.state().keepers else "`abreast stop`", self.refusal(lab))
+        lab.output_of("a", "stop", "--yes")
+        processes.wait_until_gone(running, 30)
+        lab.restart(30)
+
+
+class PreviousRelease(PreviousReleaseTest):
     def upgrade_by_a_stop(self, **options):
         lab, upgrade = self.start_previous(storage=None, **options)
         with self.load_through_an_outage(lab, trickle=0, patience=60) as client:
             self.fail_over(lab)
-            checked = lab.run_on("a", [built("abreast"), "check", "--join"])
-            self.assertIn("add a keeper. Then run `abreast stop`", checked.stderr)
-            running = [node.process for name, node in lab.state().nodes.items() if name in lab.state().machines]
-            lab.output_of("a", "stop", "--yes")
-            processes.wait_until_gone(running, 30)
-            upgrade()
-            lab.restart(30)
+            self.stop_and_upgrade(lab, upgrade)
             time.sleep(1)
             self.fail_over(lab)
             self.cut_power(lab)
@@ -78,6 +106,56 @@ class PreviousRelease(InputLogTest):
 
     def test_a_pair_with_a_spare_needs_no_keeper(self):
         self.upgrade_by_a_stop(spares=1)
+
+    def change_storage(self, lab, **settings):
+        for role in "backup", "primary":
+            status = lab.wait_for("a backup", lambda now: now["backup"] and now["serving"], 30)
+            machine = status[role]
+            change_settings(lab, machine, "storage", **{key: each.format(machine) for key, each in settings.items()})
+            self.restart_one(lab, machine)
+            lab.wait_for("it to join", lambda now: now["backup"] == machine and now["epoch"] > status["epoch"], 30)
+        return lab.wait_protected(30)
+
+    def test_a_pair_without_storage_stores_on_a_tmpfs_for_the_while(self):
+        lab, upgrade = self.start_previous(storage="none")
+        with self.load_through_an_outage(lab, trickle=0, patience=60) as client:
+            self.assertIn("first turn storage on", self.refusal(lab))
+            self.change_storage(lab, mode="checkpoint", folder=self.tmpfs() + "/{}")
+            lab.wait_for("two disks", lambda now: len(now["storage"]["disks_that_count"]) == 2)
+            self.stop_and_upgrade(lab, upgrade)
+            self.assertFalse(self.change_storage(lab, mode="none")["storage"]["disks_that_count"])
+            self.fail_over(lab)
+        self.assertEqual(client.result["closing_echoes"], client.result["connections_opened"])
+
+    def roll_into_running_pair(self, storage):
+        """The operator skips the stop. The old primary is then even paused, beside a keeper."""
+        lab, upgrade = self.start_previous(storage=storage)
+        with self.load_through_an_outage(lab, trickle=0, patience=60) as client:
+            before = lab.status()
+            upgrade([before["backup"]])
+            self.boot(lab, "k")
+            self.restart_one(lab, before["backup"])
+            lab.wait_for("a refusal", lambda _: "`abreast check --join` says" in lab.log(before["backup"]), 15)
+            processes.wait_until_gone([lab.state().nodes[before["backup"]].process], 15)
+            lab.fault(f"stop {before['primary']}")
+            lab.fault("pause primary")
+            self.boot(lab, before["backup"])
+            time.sleep(12)
+            lab.fault("resume")
+            lab.wait_for("the old primary", lambda now: now["serving"] and now["primary"] == before["primary"])
+            install(lab, previous())
+            file = Path(lab.layout.configuration(before["backup"]))
+            file.write_text(re.sub(r"(?m)^keeper = .*$", "", file.read_text()))
+            lab.fault(f"kill {before['backup']}")
+            self.boot(lab, before["backup"])
+            lab.wait_for("a switchover", lambda now: now["serving"] and now["primary"] == before["backup"], 30)
+        self.assertEqual(client.result["closing_echoes"], client.result["connections_opened"])
+
+    def test_a_running_pair_refuses_this_release_and_loses_nothing(self):
+        self.roll_into_running_pair(None)
+
+    def test_so_does_one_without_storage(self):
+        self.roll_into_running_pair("none")
 
     def test_its_connections_keep_their_windows_under_the_new_runtime(self):
         lab, upgrade = self.start_previous(guest=storing(), storage=None)
@@ -133,3 +211,69 @@ class PreviousRelease(InputLogTest):
             result = reload(lab)
             self.assertIn(words, result.stdout + result.stderr)
             self.assertEqual(ask(client, "heard"), [1])
+
+
+class PreviousFleet(PreviousReleaseTest):
+    """By the steps of docs/upgrading.md."""
+
+    CARDS = 4096
+
+    def start_fleet(self, **options):
+        lab, self.upgrade = self.start_previous(storage="none", cards=self.CARDS, set=SMALL_PAIRS, **options)
+        self.script = shutil.copy(f"{ROOT}/packaging/upgrade-fleet", lab.layout.scratch)
+        self.stores = self.tmpfs()
+        return lab
+
+    def loads(self, lab):
+        options = {"connections": 50, "rate": 300, "hw_share": 0.01, "cards": self.CARDS, "workers": 1}
+        self._keep_clients_asking(lab)
+        return loads(lab, lab.state().services, lambda _: options | {"max_stall_ms": None, "patience": 90})
+
+    def install_script(self, lab):
+        self.upgrade()
+        with State.edit(lab.layout) as state:
+            for machine in state.machines:
+                file = lab.layout.configuration(machine)
+                state.nodes[machine].command = [self.script, previous(), file, "--folder", self.stores]
+
+    def restart_in_turn(self, lab, *roles):
+        before = lab.status()
+        for role in roles:
+            for machine in before["spares"] if role == "spare" else [pair[role] for pair in before["pairs"].values()]:
+                self.restart_one(lab, machine)
+
+    def assert_upgraded(self, lab):
+        def is_over(now):
+            return now["protected"] and all(each and "copies" in each for each in now["machines"].values())
+
+        lab.wait_for("every agent", is_over, 90)
+        self.assertEqual(os.listdir(self.stores), [])
+        wait_steady(lab, 30)
+        before = lab.status()
+        for pair in before["pairs"].values():
+            self.assertEqual((len(pair["seats"]), pair["storage"]["disks_that_count"]), (2, []))
+        lab.fault("kill " + ",".join(pair["primary"] for pair in before["pairs"].values()))
+        lab.wait_new_epoch(before)
+
+    def test_its_pairs_keep_their_states_and_their_connections(self):
+        lab = self.start_fleet(pairs=2, spares=1, arbiter_tls=True)
+        with self.loads(lab) as clients:
+            self.assertIn("upgrade-fleet", self.refusal(lab, "m1"))
+            self.install_script(lab)
+            self.boot(lab, "k")
+            self.restart_in_turn(lab, "spare", "backup", "primary")
+            self.assert_upgraded(lab)
+        for client in clients.values():
+            self.assertEqual(client.result["closing_echoes"], client.result["connections_opened"])
+
+    def test_the_order_is_wrong_the_keeper_is_late_and_the_script_is_killed(self):
+        lab = self.start_fleet(pairs=1, spares=0)
+        with self.loads(lab):
+            self.install_script(lab)
+            self.restart_in_turn(lab, "primary", "backup")
+            lab.wait_for("advice", lambda now: now["primary"] and "waits for a keeper" in lab.log(now["primary"]), 30)
+            primary = lab.status()["primary"]
+            processes.send([lab.state().nodes[primary].process], signal.SIGKILL)
+            self.boot(lab, "k")
+            lab.fault("restart")
+            self.assert_upgraded(lab)

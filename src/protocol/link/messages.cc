@@ -205,8 +205,8 @@ std::optional<std::string> version_mismatch(Bytes bytes) {
   const auto spoken = Reader(bytes).take<Spoken>();
   if (!spoken || spoken->is_understood()) return std::nullopt;
   return fmt::format(
-      "its abreast speaks {} of the link's messages, and this one {}; only a release and the next "
-      "can pair",
+      "its abreast speaks {} of the link's messages, and this one {}; `abreast check --join` says "
+      "which step of the upgrade is missing",
       spoken->versions().text(), own_link_versions().text());
 }
 
