@@ -10,7 +10,7 @@ using replica::Seats;
 static replica::Member member(char name) { return {{name}, {name}, 1}; }
 
 static replica::Settings settings_of(char name) {
-  return {.name = {name}, .link_address = {name}, .stores = true};
+  return {.name = {name}, .link_address = {name}, .runs_guest = name != 'K', .stores = true};
 }
 
 ScriptedSeat::ScriptedSeat(char name, uint32_t seed, ScriptedArbiter& arbiter,

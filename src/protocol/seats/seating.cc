@@ -53,9 +53,14 @@ std::optional<size_t> place_for(const Table& table, const Word& newcomer) {
   }
   if (seats.size() < kSeats) return seats.size();
   if (!least_missed) return std::nullopt;
-  const bool has_claim =
-      is_twin(table, newcomer) ||
-      (table.record.backup && silence_of(table, seats[*least_missed]) > kSeatIsGivenAwayAfter);
+  const Seat& given = seats[*least_missed];
+  // A keeper has a network of its own, and is still a third when the spare has become a replica.
+  const Word* sitter = table.sitting_in(given);
+  const bool yields_to_keeper = newcomer.stance.runs_guest == 0 && sitter != nullptr &&
+                                sitter->stance.runs_guest != 0 && !given.keeps;
+  const bool has_claim = is_twin(table, newcomer) ||
+                         (table.record.backup &&
+                          (yields_to_keeper || silence_of(table, given) > kSeatIsGivenAwayAfter));
   return has_claim ? least_missed : std::nullopt;
 }
 

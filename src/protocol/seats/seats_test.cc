@@ -230,6 +230,17 @@ TEST_F(SeatsTest, DiskThatIsCopiedToAnotherMachineTakesNoSeatAlong) {
   EXPECT_TRUE(all['A'].seats.is_complete());
 }
 
+TEST_F(SeatsTest, KeeperTakesTheThirdSeatFromASpareAndKeepsIt) {
+  all.start('K');
+  all.run(300ms);
+  EXPECT_EQ(all['K'].stance().is_seated, 1);
+  EXPECT_EQ(all['C'].stance().is_seated, 0);
+  const Record seated = all.record;
+  all.run(6s);
+  EXPECT_EQ(all.record, seated);
+  EXPECT_TRUE(all['A'].seats.is_complete());
+}
+
 TEST_F(SeatsTest, DamagedSeatBeginsAgain) {
   store::KeeperStatus disk = all['C'].disk;
   disk.is_damaged = true;
