@@ -30,6 +30,13 @@ bool has_memory_to_spare() {
   return memory.has_room(memory.limit / kReserveIsOneIn);
 }
 
+// Which can then take the state over from a replica that has been put out.
+bool hears_keeper(const nlohmann::json& status) {
+  return std::ranges::any_of(status.at("seats"), [](const nlohmann::json& seat) {
+    return seat.at("counts") == true && seat.at("heard") == true && seat.at("runs_guest") == false;
+  });
+}
+
 Role role_named(const std::string& name) {
   return name == "spare"     ? Role::kSpare
          : name == "joining" ? Role::kJoining
@@ -124,10 +131,10 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
     spdlog::info("Adopted the replica of {}, which has outlived its agent.", replica_->service());
   Json status = own_status(replica_ ? "waiting" : "spare", replica_ ? replica_->service() : "");
   if (replica_) {
-    // One that has no state must not take a place with settings that have since been changed. It
-    // leaves, and the same order then starts another.
+    // It must not take a place with settings that have since been changed. It leaves, and the same
+    // order then starts another.
     bool stays = replica_->service() == order_.service &&
-                 (replica_is_member_ || !replica_->has_old_settings());
+                 (replica_is_needed_ || !replica_->has_old_settings());
     std::string order = encode_order({stays ? order_.join_epoch : 0, !stays});
     try {
       Json told = Json::parse(admin::ask(replica_socket(config_), order, kReplicaAnswersWithin));
@@ -138,8 +145,9 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
     sight.replica = {replica_->service(), role_named(status["role"]), status["epoch"],
                      status["wants_backup"], status["standby"].is_string()};
   }
-  replica_is_member_ = sight.replica && sight.replica->role == Role::kMember;
-  const bool keeps_copies = doubts_join_ && !replica_is_member_ && has_memory_to_spare();
+  const bool is_member = sight.replica && sight.replica->role == Role::kMember;
+  replica_is_needed_ = is_member && !hears_keeper(status);
+  const bool keeps_copies = doubts_join_ && !is_member && has_memory_to_spare();
   if (fleet::is_placed(sight.replica) && !keeps_copies) copies_.end_all();
   status["copies"] = copies_.states();
   std::lock_guard lock(mutex_);

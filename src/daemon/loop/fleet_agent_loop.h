@@ -61,7 +61,7 @@ class FleetAgentLoop {
   fleet::FleetAgent agent_;
   fleet::Order order_;
   std::unique_ptr<ReplicaProcess> replica_;
-  bool replica_is_member_ = false;  // when it was last asked
+  bool replica_is_needed_ = false;  // when it was last asked
   bool doubts_join_ = false;        // see fleet::Plan
   WarmCopies copies_{config_, program_, file_, upkeep_};
   FleetFiles files_{config_, file_};

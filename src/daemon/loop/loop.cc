@@ -257,7 +257,9 @@ Answer Loop::answer(const std::string& command) {
   if (command == "miscompares") return later(admin::miscompares_json, node_.miscompares());
   if (auto order = config_.in_fleet() ? decode_order(command) : std::nullopt) {
     // Decided here, between events, so that a replica with any state never leaves.
-    leaving_ = order->leave && node_.status().role == "spare";
+    const std::string role = node_.status().role;
+    leaving_ = order->leave && role == "spare";
+    if (order->leave && role == "standby") node_.leave();  // once two others are whole
     environment_.broker().listen();
     environment_.begin_keeping_records();
     node_.join_only_in(order->join_epoch);

@@ -20,7 +20,7 @@ config::Path replica_socket(const config::Config& config);
 // A command of the admin socket's, which is answered like `status`.
 struct ReplicaOrder {
   uint64_t join_epoch = 0;
-  bool leave = false;  // only a spare obeys
+  bool leave = false;  // only a spare obeys, or a standby as it would SIGTERM
 };
 std::string encode_order(const ReplicaOrder& order);
 std::optional<ReplicaOrder> decode_order(const std::string& command);
