@@ -60,6 +60,7 @@ def kills(run: Any) -> dict[str, Any]:
             time.sleep(ALONE_S)
             alone_bytes += _alone_bytes(before, lab.status())
             spans_ms.append((killed_ms - IN_FLIGHT_MS, time.time() * 1000))
+    lab.fault("restart")  # The next benchmark may have this lab.
     stalls = [round(run.timeline.between(*span).longest_stall_ms()) for span in spans_ms]
     return {"stalls": stalls, "worst_stall": max(stalls), "alone_bytes": alone_bytes}
 
