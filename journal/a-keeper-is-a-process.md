@@ -19,6 +19,20 @@ And the default keeper stands on etcd's machine, which often has no route to the
 
 The first draft gave each line an identity, an event for its end, and a way to stop reading it. The tail's ends turned out to number their messages and keep a window of their own, so all three were deleted.
 
+### A second path for a spare
+
+A spare is on the link's network, so one dead switch parted all three seats, and stopped a service that 0.2.0 had carried on. Each machine without a keeper now listens at a second address too, and names it when it dials.
+Seats are still known by their first address, so the protocol has not changed.
+
+| question | options | chosen, and why |
+|---|---|---|
+| Which address? | A setting; the one that faces etcd | That one, unless it is set. `init` is told only the link's addresses, and a setting alone would leave every running service with the outage. |
+| When does a word take it? | Once the first has stalled; always | Always. A stall is known after 300 ms, and a seat counts as silent after 200. |
+| And a tail? | Both; once the first has stalled; by probes | An empty message goes each 50 ms, and a path is left after 120 ms without an ACK. So that is known before the vote ends. Both would send each commit over etcd's network. |
+| What of the dead path's messages, when it returns? | Reset that line; number the messages | Numbers. A reset doesn't recall what a paused process has yet to read, and a late start of an old session could cut a keeper's log back. |
+
+A keeper takes the third seat from an idle spare. Before, whoever called first had it. If that was the spare, a replica's death left the keeper without a seat for 5 s: `warm-spare` was protected after 5.4 s.
+
 ## The keeper's process
 
 It is the same `Node`, so the simulator runs the real thing. Making the guest and the packet port optional in `RealEnvironment` would have put a test before about forty calls. So what every seat has is
@@ -39,6 +53,9 @@ A primary without storage used to give up its shadow when memory ran short, and 
 | **A service's file names its keeper,** as a pair's does | It takes a machine, though etcd's will do. |
 
 So the address is `service.keeper` and no key of the link's. A fleet's keeper runs one loop, thread and port for each service that names it.
+
+A dropped backup keeps its guest, and so rejoined with settings that had since been changed. Its agent now asks it to leave, which it does once the keeper is whole. With the keeper away it rejoins as it is.
+[A fleet's upgrade](a-fleet-passes-through-a-store.md) has an entry of its own.
 
 ## The lab
 
@@ -116,7 +133,6 @@ Not run at all: backoff, bad_input, both_hear, bulk, changed_settings, clock, co
 | `test_pair_rule`: two with a slow card | The sick machine is taken as the joiner ahead of a sound one. |
 | `test_switchover`: a lone primary that is asked to stop | It waits until the keeper is whole, which took over 10 s for a guest of 104 MB. The base seems to be paced even then. |
 | `test_faults_silence`: two of lost states | No note tells the operator that the state is lost. |
-| `test_fleet`: a backup that was dropped | It keeps its process, and so its old settings. |
 | a renamed machine; a forgotten claim; a replay that never matches | A lost piece of advice; two notes that fill the log; `restore-record` succeeds though nothing serves. |
 
 **Failures that have not been traced.** Each showed main loops that waited for a processor, and needs a run on quiet cores: `cut clients` with storage (stalls of 2.7 and 3.8 s), random faults in a fleet, two deploys,
@@ -124,10 +140,6 @@ saving during compactions, and logins to etcd. The five tests of a failure in tw
 
 **Not built**
 
-- A fleet's upgrade that keeps its pairs' states. A fleet must start afresh. Turning storage on before an upgrade, and the three older tests of `previous_release.py`, have not been run with seats.
-- A second address for a spare, so a dead link network stops a service whose third seat is a spare.
-- A preference for a configured keeper over a spare, when both ask for the third seat.
 - `create` still refuses an etcd that hides its members, though nothing asks them any more.
-- The benchmarks, the audit and the demo have not run with a keeper. Those that wait for `protected` while one of three machines is dead need `--keeper`.
 - Several tests of deleted mechanisms were rewritten to judge what clients are told, and have yet to be reviewed: in `test_arbiter`, `test_old_states`, `test_late_disks`, `test_disks_without_record`, `test_power_cuts`, `test_pair_rule`,
   `test_faults_silence`, `test_restart` and `test_upkeep`.

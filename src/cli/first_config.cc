@@ -128,7 +128,7 @@ endpoints = {endpoints}
 [storage]
 # As the replicas have it. With "none" it keeps all in memory.
 mode = {storage}
-# Give it a disk that etcd doesn't use, or each will wait for the other's syncs.
+# Mount a disk that etcd doesn't use at /var/lib/abreast, or each will wait for the other's syncs.
 # folder = "/var/lib/abreast/store"
 # The most that it keeps, which may need to be 3.25 times the server's memory. By default it is half
 # of that disk, or of this machine's memory.

@@ -83,6 +83,8 @@ void read_keys(Document& file, Config& config) {
   file.optional("outbound.subnet").subnet(outbound.subnet);
 
   file.required("link.address").address(link.address);
+  if (Key second = file.optional("link.second_address"); second.present())
+    second.address(link.second_address.emplace());
   if (Key gather = file.optional("link.gather_us"); gather.present()) {
     gather.duration(link.gather.emplace(), 0us, 10'000us);
   }
@@ -172,6 +174,9 @@ void check_service(Document& file, const Config& config) {
                "differ from service.address");
   file.optional("link.address")
       .must(config.link.address.host != service.address, "differ from service.address");
+  file.optional("link.second_address")
+      .must(!config.link.second_address || !config.in_fleet(),
+            "be left out in a fleet, whose third seats are keepers");
   const Key name_servers = file.optional("outbound.name_servers");
   name_servers.must(config.outbound.name_servers.size() <= wire::kMaxNameServers,
                     "have at most 3 items");

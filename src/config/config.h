@@ -136,6 +136,8 @@ struct Overlay {
 
 struct Link {
   SocketAddress address;
+  // On another network, for the seats' lines alone. By default see daemon/loop/second_address.h.
+  std::optional<SocketAddress> second_address;
   // Gathering for 500 us took p99 from 95 ms to 13, on a network that was short of packets. No
   // fixed time is set by default, since the round trip gives a good one, and a gain over that was
   // not measured. Set it on a short link that is still short of packets. journal/gathering-input.md

@@ -7,6 +7,7 @@ import time
 from datetime import datetime
 
 from lab.layout import FRONT, LINK, port
+from lab.namespaces import run_in
 from support import Download, Load, SystemTest, obliging
 from support.servers import Repeating
 
@@ -31,6 +32,25 @@ class RoutedNetwork(SystemTest):
         result = lab.abreast("a", "run")
         self.assertEqual(result.returncode, 1)
         self.assertIn("link0 exists", result.stderr)
+
+
+class DeadLinkNetwork(SystemTest):
+    cores = 4
+    storage = None
+
+    def test_a_spare_keeps_the_commits_by_etcds_network_and_hands_them_to_the_loser(self):
+        lab = self.start_lab(spares=1)
+        before = lab.wait_warm(30)
+        load = {"connections": 100, "rate": 1000, "hw_share": 0.01, "ledger": lab.layout.file("ledger.txt")}
+        with Load(lab, **load):
+            time.sleep(0.5)
+            run_in(lab.layout, "switch", ["ip", "link", "set", "dev", LINK, "down"])
+            lab.wait_new_epoch(before)
+            time.sleep(2.5)
+            self.assertEqual(lab.status()["released_alone_bytes_total"], 0)
+        with Load(lab, **load, max_stall_ms=None):  # This fault is a second one.
+            time.sleep(0.5)
+            lab.kill("primary")
 
 
 class SlowLink(SystemTest):

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "config/machine_memory.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/second_address.h"
 
 namespace abreast::daemon {
 
@@ -26,7 +27,7 @@ SeatEnvironment::SeatEnvironment(const config::Config& config, const config::Sto
                                  const io::EtcdAccess& access)
     : config_(config),
       etcd_(access, config.arbiter.timeout, &doorbell_),
-      broker_(config.link, &doorbell_, config.fleet.copy_socket.empty()),
+      broker_(with_second_address(config), &doorbell_, config.fleet.copy_socket.empty()),
       seat_lines_(broker_, io::Lane::kMessages,
                   [this](const auto&, Bytes message) { hearer_->on_seat_message(message); }),
       store_thread_(
@@ -104,8 +105,15 @@ std::vector<std::string> SeatEnvironment::advice(const replica::Node& node) cons
   if (config_.is_keeper()) return advice;
   for (const config::SocketAddress& seat : seats_) {
     if (seat == config_.service.keeper && seat != keeper_) continue;  // it has been replaced
-    if (const std::string trouble = seat_lines_.trouble_with(seat); !trouble.empty())
+    if (const std::string trouble = seat_lines_.trouble_with(seat); !trouble.empty()) {
       advice.push_back(fmt::format("The seat at {} can't be called: {}.", seat.text(), trouble));
+    } else if (const std::string second = seat_lines_.trouble_with(seat, io::SeatPath::kSecond);
+               !second.empty()) {
+      advice.push_back(
+          fmt::format("The seat at {} can't be called at its link.second_address, so a failure of "
+                      "the link's network would stop the service: {}.",
+                      seat.text(), second));
+    }
   }
   return advice;
 }

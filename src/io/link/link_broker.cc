@@ -27,7 +27,10 @@ LinkBroker::LinkBroker(const config::Link& link, const Doorbell* doorbell, bool 
     : context_(link),
       dial_timeout_(link.dial_timeout),
       address_(link.address),
+      second_listener_(link.second_address ? listen_on(*link.second_address, "other seats")
+                                           : Descriptor()),
       events_(kMaxEvents, doorbell) {
+  if (second_listener_) prepare(second_listener_);
   if (listens) listen();
   thread_ = std::thread(&LinkBroker::run, this);
 }
@@ -56,8 +59,9 @@ void LinkBroker::ask(config::SocketAddress address, uint64_t question_id) {
   if (!requests_.post(request)) turn_down(request);
 }
 
-void LinkBroker::dial_seat(Lane lane, config::SocketAddress seat) {
-  const DialRequest request{seat, 0, LinkDial::Purpose::kSeat, Greeting::of_seat(lane, address())};
+void LinkBroker::dial_seat(Lane lane, SeatPath path, config::SocketAddress address) {
+  const DialRequest request{address, 0, LinkDial::Purpose::kSeat,
+                            Greeting::of_seat(lane, path, this->address(), second_address())};
   if (!requests_.post(request)) turn_down(request);
 }
 
@@ -74,6 +78,7 @@ void LinkBroker::turn_down(const DialRequest& request) {
 
 void LinkBroker::report(Event event, const Greeting& greeting) {
   if (auto* call = std::get_if<SeatCall>(&event)) {
+    call->path = greeting.call().path;
     seat_calls(static_cast<Lane>(greeting.channel)).waiting.post(std::move(*call));
   } else {
     events_.post(std::move(event));
@@ -92,7 +97,9 @@ void LinkBroker::take_callers(LinkReception& reception, Time now) {
     while (auto seat = reception.take_lone(static_cast<uint8_t>(lane))) {
       seat->stream.send({});
       seat->stream.flush();
-      report(SeatCall{seat->greeting.seat(), false, std::move(seat->stream)}, seat->greeting);
+      SeatCall call = seat->greeting.call();
+      call.stream.emplace(std::move(seat->stream));
+      report(std::move(call), seat->greeting);
     }
   }
 }
@@ -103,9 +110,13 @@ config::SocketAddress LinkBroker::address() const {
   return listens_ ? local_address(listener_) : config::SocketAddress{};
 }
 
+config::SocketAddress LinkBroker::second_address() const {
+  return second_listener_ ? local_address(second_listener_) : config::SocketAddress{};
+}
+
 void LinkBroker::run() {
   pthread_setname_np(pthread_self(), "abreast-link");
-  std::optional<LinkReception> reception;
+  std::list<LinkReception> receptions;
   std::list<LinkDial> dials;
   for (wakeup_.clear(); !stopping_; wakeup_.clear()) {
     Time now = Clock::now();
@@ -127,14 +138,17 @@ void LinkBroker::run() {
     }
 
     std::vector<pollfd> waits{{.fd = wakeup_.fd(), .events = POLLIN}};
-    if (!reception && listens_) reception.emplace(&context_, &listener_);
-    if (reception) {
-      take_callers(*reception, now);
-      reception->add_waits(waits);
+    if (receptions.empty() && listens_) {
+      receptions.emplace_back(&context_, &listener_);
+      if (second_listener_) receptions.emplace_back(&context_, &second_listener_);
+    }
+    for (LinkReception& reception : receptions) {
+      take_callers(reception, now);
+      reception.add_waits(waits);
     }
     for (const LinkDial& dial : dials) dial.add_waits(waits);
     ::poll(waits.data(), waits.size(),
-           dials.empty() && (!reception || reception->idle()) ? -1 : kTickMs);
+           dials.empty() && std::ranges::all_of(receptions, &LinkReception::idle) ? -1 : kTickMs);
   }
 }
 

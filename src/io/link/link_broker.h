@@ -16,9 +16,9 @@ class LinkBroker {
   using Event = LinkEvent;
   static constexpr size_t kMaxEvents = 256;
 
-  // Listens on `link.address`, unless that is left for listen(). Rings `doorbell`, which must
-  // outlive it, when there is an event. Throws Error if the certificates or the address can't be
-  // used.
+  // Listens on `link.address`, unless that is left for listen(), and on any second address. Rings
+  // `doorbell`, which must outlive it, when there is an event. Throws Error if the certificates or
+  // an address can't be used.
   LinkBroker(const config::Link& link, const Doorbell* doorbell, bool listens = true);
   ~LinkBroker();
 
@@ -33,8 +33,9 @@ class LinkBroker {
   // Leads to one Answered, as soon.
   void ask(config::SocketAddress address, uint64_t question_id);
 
-  // Leads to one SeatCall on that lane, as soon. Only once it listens.
-  void dial_seat(Lane lane, config::SocketAddress seat);
+  // Leads to one SeatCall on that lane, as soon, which names `address` as the seat. Only once it
+  // listens.
+  void dial_seat(Lane lane, SeatPath path, config::SocketAddress address);
 
   // These go straight to the thread that has the lane, whatever the main loop is doing.
   struct SeatCalls {
@@ -46,7 +47,8 @@ class LinkBroker {
   // Costs one atomic load when there is nothing. Events are lost if kMaxEvents are left waiting.
   std::optional<Event> poll() { return events_.take(); }
 
-  config::SocketAddress address() const;  // with the port that the kernel chose, if given 0
+  config::SocketAddress address() const;         // with the port that the kernel chose, if given 0
+  config::SocketAddress second_address() const;  // likewise; zeros if it has none
   // A sentence for the log, if links will not be as they should.
   const std::optional<std::string>& warning() const { return warning_; }
 
@@ -69,6 +71,7 @@ class LinkBroker {
   const Duration dial_timeout_;
   const config::SocketAddress address_;
   Descriptor listener_;
+  const Descriptor second_listener_;
   std::atomic<bool> listens_ = false;  // from then on the listener is the thread's
   std::optional<std::string> warning_;
   const Doorbell wakeup_;

@@ -42,19 +42,27 @@ struct Greeting {
   struct Caller {
     uint32_t host;
     uint32_t port;
+    uint32_t second_host;
+    uint16_t second_port;  // 0 if it has no second address
+    uint16_t is_on_second_path;
   };
 
-  static Greeting of_seat(Lane lane, config::SocketAddress own) {
+  static Greeting of_seat(Lane lane, SeatPath path, config::SocketAddress own,
+                          config::SocketAddress second) {
     Greeting greeting{.channel = static_cast<uint8_t>(lane)};
-    const Caller caller{own.host.value, own.port};
+    const Caller caller{own.host.value, own.port, second.host.value, second.port,
+                        path == SeatPath::kSecond};
     std::ranges::copy(bytes_of(caller), greeting.session.begin());
     return greeting;
   }
 
-  // Where the seat that sent it listens.
-  config::SocketAddress seat() const {
+  // From the seat that sent it, and as yet without its stream.
+  SeatCall call() const {
     const Caller caller = Reader(session).take<Caller>().value_or(Caller{});
-    return {{caller.host}, static_cast<uint16_t>(caller.port)};
+    SeatCall call{.seat = {{caller.host}, static_cast<uint16_t>(caller.port)},
+                  .path = caller.is_on_second_path != 0 ? SeatPath::kSecond : SeatPath::kFirst};
+    if (caller.second_port != 0) call.second_address = {{caller.second_host}, caller.second_port};
+    return call;
   }
 };
 

@@ -54,12 +54,17 @@ struct AskedForFiles {
   TlsStream stream;
 };
 
+// To a seat's link.address, or to its link.second_address.
+enum class SeatPath : uint8_t { kFirst, kSecond };
+
 // What has come of a dial to another seat, or of one from it. Only SeatLines is given these.
 struct SeatCall {
   config::SocketAddress seat;
   bool was_dialled_here = false;
   std::optional<TlsStream> stream;
   std::string failure;  // a phrase, if there is no stream
+  SeatPath path = SeatPath::kFirst;
+  std::optional<config::SocketAddress> second_address;  // of a seat that has dialled
 };
 
 using LinkEvent = std::variant<Accepted, Dialled, DialFailed, Asked, Answered, Tunnelled,

@@ -4,10 +4,14 @@
 // A line works both ways, whoever dialled it. So a keeper on the arbiter's network needs no route
 // to the replicas' link. A line that has stalled is given up only once another has been made, and
 // whether it has is told by the kernel, so a seat that is only busy keeps its lines.
+//
+// A seat that dials names its second address, if it has one, and is then called there too. A word
+// takes both paths. A tail stays on one while that is answered, and a new one takes the first.
 #pragma once
 
 #include <functional>
 #include <list>
+#include <map>
 
 #include "io/link/link_broker.h"
 
@@ -21,6 +25,7 @@ class SeatLines {
 
   // Lines from seats that it doesn't dial, such as a newcomer, count against this too.
   static constexpr size_t kMaxLines = 64;
+  static constexpr size_t kMaxSentBytes = kMaxMessageBytes - 2 * sizeof(uint64_t);
 
   // `broker` must outlive it. Throws Error.
   SeatLines(LinkBroker& broker, Lane lane, Listener listener);
@@ -28,10 +33,11 @@ class SeatLines {
   void keep_dialled(const std::vector<config::SocketAddress>& seats);
 
   // Why the last dial failed, as a phrase. Empty if it has a line that has not stalled.
-  std::string trouble_with(const config::SocketAddress& seat) const;
+  std::string trouble_with(const config::SocketAddress& seat,
+                           SeatPath path = SeatPath::kFirst) const;
 
-  // Messages keep their order, with no gap, for as long as one line lasts. One is dropped if there
-  // is no line, or if over `most_unsent_bytes` are waiting.
+  // Messages keep their order, and have no gap for as long as one line carries them. One is dropped
+  // if there is no line, or if over `most_unsent_bytes` are waiting.
   void send(const config::SocketAddress& seat, Bytes message, size_t most_unsent_bytes = SIZE_MAX);
   uint64_t lines_ended() const { return lines_ended_; }
 
@@ -43,16 +49,27 @@ class SeatLines {
   Time flush(Time now);
 
  private:
+  // Before each message, so that one which comes twice, or late by the other path, is dropped.
+  struct Serial {
+    uint64_t sender = 0;  // drawn by each process
+    uint64_t number = 0;
+  };
   struct Line {
     config::SocketAddress seat;
+    SeatPath path;
     bool was_dialled_here;
+    std::optional<config::SocketAddress> second_address;
     TlsStream stream;
+    Time carried_at{};
+    bool is_quiet = false;
     bool is_stalled = false;
     bool is_ending = false;
     bool awaits_room = false;
   };
   struct Wanted {
     config::SocketAddress seat;
+    SeatPath path;
+    config::SocketAddress address;
     bool is_dialling = false;
     std::string failure;
   };
@@ -60,7 +77,10 @@ class SeatLines {
   void take_call(SeatCall call);
   void read_line(Line& line);
   void look_after_lines();
-  bool has_sound_line(const config::SocketAddress& seat) const;
+  void learn_second_addresses();
+  bool has_sound_line(const config::SocketAddress& seat, SeatPath path) const;
+  Line* line_in_use(const config::SocketAddress& seat, SeatPath path);
+  const Wanted* find_wanted(const config::SocketAddress& seat, SeatPath path) const;
   void watch(Line& line, int operation);
 
   LinkBroker& broker_;
@@ -69,7 +89,10 @@ class SeatLines {
   const Descriptor epoll_;
   std::list<Line> lines_;  // the oldest first
   std::vector<Wanted> wanted_;
+  Serial sent_;
+  std::map<std::string, Serial> heard_;  // by seat, while that has a line
   uint64_t lines_ended_ = 0;
+  Time now_{};  // as of the last flush()
   Time look_at_{};
   bool has_more_ = false;
 };

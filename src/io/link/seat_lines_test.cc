@@ -122,6 +122,43 @@ TEST_F(Seats, ALineThatThePathHasForgottenIsReplaced) {
   shell("nft delete table ip forgetful");
 }
 
+TEST_F(Seats, WordsAndTailsTakeTheSecondPathOnceTheFirstIsDead) {
+  of_b_.second_address = config::SocketAddress{{0x7f000002}, 0};
+  b_.emplace(of_b_);
+  std::atomic<int> arrived = 0;
+  TailLines of_a(a_.broker);
+  of_a.start([](const std::string&, const Buffer&) {});
+  TailLines of_b(b_->broker);
+  of_b.start([&](const std::string& from, const Buffer&) { arrived += from == a_.address.text(); });
+  a_.lines.keep_dialled({b_->address});
+  b_->lines.keep_dialled({a_.address});
+  of_a.keep_dialled({b_->address});
+  of_b.keep_dialled({a_.address});
+  until([&] { return system("test $(ss -Htn state established dst 127.0.0.2 | wc -l) = 2") == 0; });
+  pass_time(100ms);
+  of_a.send(b_->address.text(), Buffer(1));
+  until([&] { return arrived == 1; });
+
+  shell(
+      "nft 'table ip dead { chain in { type filter hook input priority 0; "
+      "ip saddr 127.0.0.1 ip daddr 127.0.0.1 drop; }; }'");
+  a_.lines.send(b_->address, text_bytes("there"));
+  b_->lines.send(a_.address, text_bytes("back"));
+  until([&] { return !a_.heard.empty() && !b_->heard.empty(); });
+  EXPECT_EQ(a_.heard_from, b_->address);
+  EXPECT_EQ(b_->heard_from, a_.address);
+  until([&] { return a_.lines.trouble_with(b_->address) == "there was no answer"; });
+  EXPECT_EQ(arrived, 1);
+  of_a.send(b_->address.text(), Buffer(1));
+  until([&] { return arrived == 2; });
+
+  // The first path's copies come late, and are dropped.
+  shell("nft delete table ip dead");
+  until([&] { return a_.lines.trouble_with(b_->address).empty(); });
+  pass_time(100ms);
+  EXPECT_THAT(b_->heard, testing::ElementsAre("there"));
+}
+
 TEST_F(Seats, ASeatThatIsBusyKeepsItsLineAndOnlySoMuchWaitsForIt) {
   a_.lines.keep_dialled({b_->address});
   tell(a_, *b_, "first");
@@ -160,7 +197,7 @@ TEST_F(Seats, ASeatOfAnotherAuthorityIsNotHeardAndIsToldWhy) {
 }
 
 TEST_F(Seats, TailsGoBothWaysByLinesOfTheirOwnWhileTheMainLoopsStandStill) {
-  const Buffer frame(kMaxMessageBytes, 'x');
+  const Buffer frame(SeatLines::kMaxSentBytes, 'x');
   Mailbox<std::pair<std::string, Buffer>> back(1);
   TailLines of_a(a_.broker);
   of_a.start([&](const std::string& from, Buffer bytes) { back.post({from, std::move(bytes)}); });

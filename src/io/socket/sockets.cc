@@ -115,6 +115,11 @@ bool is_stalled(int fd) {
          (info.tcpi_retransmits > 0 && info.tcpi_last_ack_recv >= kStalledAfterMs);
 }
 
+bool is_unanswered_for(int fd, Duration time) {
+  const tcp_info info = info_of(fd);
+  return info.tcpi_unacked > 0 && info.tcpi_last_ack_recv * 1ms >= time;
+}
+
 void give_priority(int fd) {
   set_option(fd, IPPROTO_IP, IP_TOS, int{IPTOS_DSCP_EF});
   set_option(fd, SOL_SOCKET, SO_PRIORITY, kInteractivePriority);

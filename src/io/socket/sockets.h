@@ -44,6 +44,8 @@ bool has_unanswered_probes(int fd);
 // Likewise: the other machine has ignored what was sent for 300 ms, or two probes. A process there
 // that is only busy, or reads nothing, is not taken for that.
 bool is_stalled(int fd);
+// Something awaits an acknowledgement, and none has come for that long.
+bool is_unanswered_for(int fd, Duration time);
 
 // Lets its packets pass others in this machine's queues, and in those of switches that care.
 void give_priority(int fd);
