@@ -152,11 +152,16 @@ std::vector<replica::Testimony> ask_running(const std::vector<config::Config>& s
     for (const auto& member : {std::optional(record->primary), record->backup}) {
       if (!member) continue;
       const auto said = daemon::ask_machine(config, member->address);
-      if (!said)
+      if (said) {
+        heard.push_back(*said);
+      } else if (!config.is_keeper()) {  // which may have no route to the link
         throw Error(fmt::format("{} does not answer at {}.", member->name, member->address));
-      heard.push_back(*said);
+      }
     }
-    if (auto own = daemon::ask_machine(config, config.link.address.text())) heard.push_back(*own);
+    const config::SocketAddress address = config.is_keeper() && config.in_fleet()
+                                              ? config.service.keeper.value_or(config.link.address)
+                                              : config.link.address;
+    if (auto own = daemon::ask_machine(config, address.text())) heard.push_back(*own);
   }
   return heard;
 }

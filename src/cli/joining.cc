@@ -9,8 +9,9 @@ constexpr uint32_t kLastLinkWithoutSeats = 28;
 
 std::string step_to_seats(const Installed& installed) {
   if (installed.in_fleet) {
-    return fmt::format("{} each machine with upgrade-fleet, which keeps the pairs' states",
-                       installed.has_keeper ? "Restart" : "Give each service a keeper. Then restart");
+    return fmt::format(
+        "{} each machine with upgrade-fleet, which keeps the pairs' states",
+        installed.has_keeper ? "Restart" : "Give each service a keeper. Then restart");
   }
   if (!installed.stores) {
     return "Its state is only in memory, so put the old package back, and first turn storage on";

@@ -144,6 +144,10 @@ uint32_t SeatEnvironment::keyed_hash(const replica::Secret& secret, uint64_t val
   return Reader(digest).take<uint32_t>().value_or(0);
 }
 
-void SeatEnvironment::log(const std::string& sentence) { spdlog::info(sentence); }
+// A fleet's keeper has one log for all of its seats.
+void SeatEnvironment::log(const std::string& sentence) {
+  const bool is_shared = config_.is_keeper() && config_.in_fleet();
+  spdlog::info(is_shared ? fmt::format("For {}: {}", config_.service.name, sentence) : sentence);
+}
 
 }  // namespace abreast::daemon
