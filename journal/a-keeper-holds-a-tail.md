@@ -30,6 +30,16 @@ With one pin a lone primary would have kept old bytes of all that it wrote, up t
 - **That trouble can wait for the next commit to clear.** No primary sends one to a seat that has trouble, so one full disk kept a seat out for good. The keeper now tries a write each second.
 - **That a reader always has a promise,** from which it knows the lineage. With both replicas wiped, the keeper's whole log could not be read. Only a run of the real programs showed that, since the unit test had made the promise itself.
 
+## A keeper's room, and the pace of its base
+
+A keeper keeps its old tail until a new one is synced, so one that had filled its room stayed failing, and clients waited for a backup. Two things filled it needlessly: a base that could never fit, with commits between its parts,
+and the same lines written again and again. The keeper now tells its room. A tail grows only if that is 3.25 images, since a whole log can't become a tail again. Otherwise it is begun anew from the anchor, once it has taken two fifths of the room and has doubled.
+A first try went by `bytes_since_anchor`, but that counts a line once for each commit, and so soon said that nothing was to be gained.
+The price is that a replica which is asked to stop waits for a joiner, where it used to leave behind a log that filled within minutes. The status says so.
+
+The base was first paced like a compaction, at 32 MiB a second, in parts of 32 KiB. Each late round of the thread lost its share of that pace, so on crowded cores 104 MB took over 10 s, and 4 GiB would have taken two minutes at best.
+All that time the state is whole on only one machine that runs. So that base now has only the bound of a first one: 1 MiB on its way, ahead of any commit.
+
 ## What checks it
 
 `keeper_test` plays whole lives of a service with real senders, stores and keepers, which lose power and messages at random: 30 for each kind of storage, and 870 more were run once.
@@ -57,4 +67,4 @@ What that does to a client's p99 has not been measured.
 
 - A restart forgets the anchor. A primary that comes back from its disk with only a keeper sends that an image before its first answer, unless the keeper has exactly its last commit.
 - A loser fetches the tail only when it is to serve, so its catching up takes as long as the tail is large.
-- A keeper that has filled its room stays failing until the pair is whole again, since it keeps its old tail until a new one is synced.
+- A keeper whose room is too small for even the lines that have changed fails until the pair is whole again. So does a whole log whose image has since outgrown the room.

@@ -280,6 +280,9 @@ void Primary::describe_disks(Status& status) const {
   status.uses_input_log = output_leaves_by_log();
   status.has_unsaved_order = durability_.safe_through() < last_orders_batch_;
   status.keeper = durability_.keeper().name();
+  if (const std::string& trouble = durability_.keeper().status().trouble;
+      status.serving && !trouble.empty() && !peer_)
+    status.note += fmt::format(" {} keeps the commits. {}", status.keeper, trouble);
   if (session_.record().backup && durability_.partners_absence())
     std::erase(status.storage.disks_that_count, session_.record().backup->name);
   const bool has_none = durability_.safe_through() == 0 && !session_.record().backup;

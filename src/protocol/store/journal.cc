@@ -47,10 +47,15 @@ void Journal::begin_tail(uint64_t log, const Extents& extents, const checkpoint:
   for (const auto& [page, lines] : *changes) note(page, lines, {});
 }
 
+// The last base and the next, each with half an image of changes, and some to spare.
+uint64_t Journal::most_whole_bytes() const {
+  return page_count_ * kPageBytes * 13 / 4 + tuning_.slack_bytes;
+}
+
 // No answer waits for such a base, until the log has grown by half an image.
 void Journal::want_base(bool wants) {
   base_is_put_off_ = !wants && base_is_early_ && base_at_;
-  if (!wants || base_at_ || base_is_early_ || log_ == 0) return;
+  if (!wants || base_at_ || base_is_early_ || base_is_forbidden_ || log_ == 0) return;
   begin_base(Kind::kBeginBase);
   base_is_early_ = true;
   arrears_bytes_ = page_count_ * kPageBytes / 2;
@@ -170,7 +175,8 @@ Time Journal::write_frame(Time now, size_t queue_bytes) {
   const bool has_log = follow_store();
   if (is_committing_) try_to_commit();
   if (!has_log) return now + kLookForLogEvery;
-  if (!base_at_ && log_bytes_ > page_count_ * kPageBytes * 3 / 2 + tuning_.slack_bytes)
+  if (!base_at_ && !base_is_forbidden_ &&
+      log_bytes_ > page_count_ * kPageBytes * 3 / 2 + tuning_.slack_bytes)
     begin_base(Kind::kBeginBase);
   // A smaller debt is paid within the next commit's frame.
   if (base_owed_bytes() >= tuning_.frame_bytes && has_room()) {
@@ -189,12 +195,14 @@ Time Journal::write_frame(Time now, size_t queue_bytes) {
     if (!entries_.empty()) post(Kind::kAppend);
     return now;
   }
-  // Until there is a first base no checkpoint can be saved, so that one is not paced.
+  // Only a compaction is paced. Until there is a first base no checkpoint can be saved, and until a
+  // keeper has one the state is whole on only one machine that runs.
   const bool paces_base = base_at_ && !base_is_put_off_;
   if (paces_base && now >= base_due_at_) {
+    const bool compacts = has_base_ && !base_is_early_;
     const uint64_t bytes =
-        write_base(has_base_ ? tuning_.frame_bytes / kPacedPartsInFrame : UINT64_MAX);
-    base_due_at_ = now + Duration(has_base_ ? 1s : 0s) * bytes / tuning_.base_bytes_per_second;
+        write_base(compacts ? tuning_.frame_bytes / kPacedPartsInFrame : UINT64_MAX);
+    base_due_at_ = now + Duration(compacts ? 1s : 0s) * bytes / tuning_.base_bytes_per_second;
     if (is_committing_) return now;  // that may have been the last part
   }
   return std::min(paces_base && base_at_ ? base_due_at_ : Time::max(),

@@ -34,8 +34,14 @@ class Journal final : public checkpoint::Sink {
                   const checkpoint::LineSet* changes);
   // The log had that much before it began.
   void add_log_bytes(uint64_t bytes) { log_bytes_ += bytes; }
+  uint64_t log_bytes() const { return log_bytes_; }
+  // What a log with a base may come to take.
+  uint64_t most_whole_bytes() const;
   // A base is written though none is due, for as long as this is wanted.
   void want_base(bool wants);
+  // Or none is, even if it is due.
+  void forbid_base(bool forbids) { base_is_forbidden_ = forbids; }
+  bool writes_base() const { return base_at_.has_value(); }
   // The log has no commit yet, or none since a base that it lacked.
   bool lacks_commit() const { return lacks_commit_ && !is_committing_; }
   // As commit(), once the manifests have been posted.
@@ -102,6 +108,7 @@ class Journal final : public checkpoint::Sink {
   uint64_t base_read_bytes_ = 0;
   bool base_is_early_ = false;    // want_base() has begun one
   bool base_is_put_off_ = false;  // it is written only as far as it is owed
+  bool base_is_forbidden_ = false;
   Time base_due_at_{};
 };
 

@@ -143,6 +143,7 @@ void Journals::begin_tail(uint64_t log) {
       .begin_tail(log, tracker_.shadow_log().extents(), changes ? &changes->lines : nullptr);
   tail_log_ = log;
   has_heard_keeper_ = false;
+  first_tail_bytes_ = 0;
   tend_at_ = {};
 }
 
@@ -152,9 +153,11 @@ void Journals::tend_tail() {
     if (known.progress && !std::exchange(has_heard_keeper_, true))
       tail_->add_log_bytes(known.progress->began_with_bytes);
     // Clients are waiting for the first commit.
-    if (known.progress && known.progress->kept != Position{})
+    if (known.progress && known.progress->kept != Position{}) {
+      fit_tail_in_room(*known.progress);
       tail_->want_base(known.grows && known.progress->began_whole == 0 &&
                        known.progress->kept_is_whole == 0);
+    }
     if (tail_->lacks_commit() && last_mark_is_described_ && trail_.is_at_mark())
       tail_->commit_described();
   }
@@ -162,6 +165,21 @@ void Journals::tend_tail() {
   const bool wanted = std::exchange(wants_checkpoint_, wants);
   if (wants || wanted) sender_.set_wants_checkpoint(wants);
   if (wants && !wanted) keeping_.wake_node();
+}
+
+// A keeper that is full can give nothing up, and a whole log can't become a tail again. So a tail
+// grows only where there is room for good. Otherwise it is begun anew, with each line once, while
+// that still fits beside it.
+void Journals::fit_tail_in_room(const Progress& progress) {
+  Journal& tail = tail_.value();
+  const bool stays_tail = progress.began_whole == 0 && progress.kept_is_whole == 0 &&
+                          !tail.writes_base() && !tail.lacks_commit() &&
+                          tail.most_whole_bytes() > progress.room_bytes;
+  tail.forbid_base(stays_tail);
+  sender_.set_lack_of_room(stays_tail ? tail.most_whole_bytes() : 0);
+  if (first_tail_bytes_ == 0) first_tail_bytes_ = tail.log_bytes() - progress.began_with_bytes;
+  if (stays_tail && tail.log_bytes() > std::max(progress.room_bytes / 5 * 2, 2 * first_tail_bytes_))
+    sender_.begin_anew();
 }
 
 void Journals::tend_trail() {

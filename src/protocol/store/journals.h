@@ -52,6 +52,7 @@ class Journals final : public checkpoint::Sink {
   void follow_sender();
   void begin_tail(uint64_t log);
   void tend_tail();
+  void fit_tail_in_room(const Progress& progress);
   void tend_trail();
 
   Keeping& keeping_;
@@ -67,6 +68,7 @@ class Journals final : public checkpoint::Sink {
   std::optional<Journal> tail_;
   uint64_t tail_log_ = 0;
   bool has_heard_keeper_ = false;  // in that log's session
+  uint64_t first_tail_bytes_ = 0;  // that it had sent when its first commit was kept
   bool wants_checkpoint_ = false;
 };
 

@@ -259,7 +259,9 @@ void Keeper::take(const Incoming& incoming) {
   if (begins) {
     sync();
     end_session(Verdict::kUnknown, "");
-    session_ = Session{.address = incoming.from, .id = header->session};
+    session_ = Session{.address = incoming.from,
+                       .id = header->session,
+                       .progress = {.room_bytes = setup_.room_bytes}};
   }
   Session& session = session_.value();
   session.taken_bytes += incoming.bytes.size();

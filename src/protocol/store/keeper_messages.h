@@ -75,6 +75,7 @@ struct Progress {
   uint64_t kept_is_whole = 0;
   uint64_t began_whole = 0;       // the session's commits need no base
   uint64_t began_with_bytes = 0;  // of the log that it continues
+  uint64_t room_bytes = UINT64_MAX;
 };
 
 struct Cursor {

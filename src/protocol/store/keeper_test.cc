@@ -412,6 +412,35 @@ TEST_P(KeeperTest, AKeeperThatIsFullSaysSoAndKeepsWhatItHas) {
   EXPECT_TRUE(state_of(b) == states[holding_of(k).last()]);
 }
 
+TEST_P(KeeperTest, OneWithNoRoomForTheImageKeepsASmallTailForAnyTime) {
+  k.room_bytes = 2 * kImageBytes;
+  start(k);
+  pair_up();
+  go_on_alone(a, k);
+  a->keeping->grow_tail(true);
+  Position last;
+  for (int count = 0; count < 500; ++count) {
+    a->guest.write(count % 7 * checkpoint::kPageBytes, Buffer(300, count));
+    last = save(a).value();
+    ASSERT_TRUE(await_kept(a, last)) << count;
+    a->keeping->pin_cleared(last);
+    ASSERT_EQ(k->keeping->keeper_status().trouble, "") << count;
+  }
+  EXPECT_THAT(a->keeping->kept_status().trouble, HasSubstr("no room for the whole state"));
+  destroy(a);
+  ASSERT_EQ(rebuild(b, k), std::nullopt);
+  EXPECT_TRUE(state_of(b) == states[last]);
+}
+
+TEST_P(KeeperTest, ATailGrowsAsFastAsTheKeeperTakesIt) {
+  pair_up();
+  go_on_alone(a, k);
+  keep(a);
+  a->keeping->grow_tail(true);
+  const Duration if_paced = Duration(1s) * kImageBytes / kTuning.base_bytes_per_second;
+  EXPECT_TRUE(run_until([&] { return a->keeping->kept_status().is_whole; }, if_paced / 2));
+}
+
 TEST_P(KeeperTest, AKeeperWhoseDiskHasFailedGoesOnOnceThatWorks) {
   pair_up();
   go_on_alone(a, k);

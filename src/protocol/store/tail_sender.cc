@@ -1,5 +1,7 @@
 #include "protocol/store/tail_sender.h"
 
+#include <fmt/core.h>
+
 #include <utility>
 
 #include "protocol/store/entries.h"
@@ -30,6 +32,7 @@ void TailSender::start(const std::string& address, const Term& term) {
     address_ = address;
     if (std::exchange(kept_by_, address) != address) known_.kept.reset();
     known_.has_no_fit = false;
+    needed_bytes_ = 0;
     status_ = {.state = State::kStarting};
     is_wanted_ = true;
     open_next_log();
@@ -65,7 +68,13 @@ void TailSender::pin_cleared(const Position& commit) {
 
 KeptStatus TailSender::status() const {
   const std::lock_guard lock(mutex_);
-  return status_;
+  KeptStatus status = status_;
+  if (const uint64_t needed = needed_bytes_; needed != 0 && status.state == State::kKeeping) {
+    status.trouble = fmt::format(
+        "It has no room for the whole state, which needs {} MiB. See storage.keeper_mib.",
+        (needed >> 20) + 1);
+  }
+  return status;
 }
 
 TailSender::Known TailSender::known() const {
@@ -88,6 +97,13 @@ void TailSender::set_wants_checkpoint(bool wants) {
   const std::lock_guard lock(mutex_);
   wants = wants && is_wanted_;
   if (std::exchange(status_.wants_checkpoint, wants) != wants) ++changes_;
+}
+
+void TailSender::begin_anew() {
+  const std::lock_guard lock(mutex_);
+  if (session_.log == 0) return;
+  known_.has_no_fit = true;
+  open_next_log();
 }
 
 void TailSender::deliver(const KeeperHeader& header, Bytes body) {

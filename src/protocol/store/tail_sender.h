@@ -43,6 +43,10 @@ class TailSender final : public JobQueue {
   // The shadow has been loaded from there, or else is new.
   void set_kept(const std::string& address, std::optional<Position> commit);
   void set_wants_checkpoint(bool wants);
+  // A whole log would need so much, which the keeper lacks. Or 0.
+  void set_lack_of_room(uint64_t needed_bytes) { needed_bytes_ = needed_bytes; }
+  // The next log begins at the anchor.
+  void begin_anew();
   // With all that the keeper has yet to take.
   size_t queued_bytes() const override { return JobQueue::queued_bytes() + bytes_on_way_; }
   bool insists() const override { return true; }
@@ -74,6 +78,7 @@ class TailSender final : public JobQueue {
   std::atomic<bool> is_wanted_ = false;
   std::atomic<uint64_t> bytes_on_way_ = 0;
   std::atomic<uint64_t> changes_ = 0;
+  std::atomic<uint64_t> needed_bytes_ = 0;
 
   // `mutex_` guards these.
   std::string address_;
