@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "protocol/datapath/batcher.h"
-#include "protocol/durable/keeper_choice.h"
 
 namespace abreast::replica {
 namespace {
@@ -13,6 +12,7 @@ constexpr Duration kDialEvery = 300ms;
 constexpr Duration kGuestParksWithin = 1s;
 // A primary may refuse all joiners for nearly as long, and whoever dials next would get the place.
 constexpr Duration kLivingSpareGoesFirstFor = 10s;
+constexpr Duration kSpareIsGoneAfter = 3s;
 
 }  // namespace
 
@@ -88,10 +88,12 @@ void Standby::catch_up() {
   become(RoleName::kSpare, "The primary is lost, and has released more than this guest has.");
 }
 
-// A warm spare goes first, since this may be the machine that is at fault.
+// A warm spare goes first, since this may be the machine that is at fault. For the same reason, it
+// may not have heard that spare lately.
 bool Standby::may_rejoin() const {
   const auto could_join = [&](const OtherSeat& seat) {
-    return seat.name != session_.record().primary.name && seat.runs_guest && is_fit(seat);
+    return seat.name != session_.record().primary.name && seat.runs_guest && seat.can_keep &&
+           !seat.is_leaving && seat.silent_for < kSpareIsGoneAfter;
   };
   const bool clients_are_served = !replica_.settings.pause_when_alone &&
                                   std::ranges::any_of(replica_.seats.others(), could_join);
