@@ -13,7 +13,7 @@ its link dies, it wins the record and answers alone, and then its disk goes. Tha
 | Which commits count | Only those of the record's epoch | Any with a high enough batch. Votes compare epochs first, so the loser's guest would beat a disk whose last commit is of the loser's own epoch |
 | When a keeper stands in for a disk | At 100 ms late, with no verdict | At the old verdict of *slow*, after 500 ms more. A wrong guess now costs only a small tail, so there is no reason to wait |
 | Who keeps | The third seat, and the loser only once that stands still | Both at once. It doubles the traffic just when a backlog drains |
-| With no anchor | A joiner gets a second first | A keeper at once. After a power cut it would be sent the whole image, while the other replica's disk has nearly all of it |
+| With no anchor | A joiner gets a second first | A keeper at once. After a power cut it would be sent the whole image, while the other replica's disk has nearly all of it. But nobody waits if no such machine is heard, or a keeper is whole: the simulator showed that second to break P3 |
 | `when_alone = "pause"` | Only a rule of the lease. The keeper works as ever | No keeper. A loser that is asked to stop could then never know that another machine is whole, which was bug 410 |
 | An operator's word | Only for the primary or the backup | For a standby too. It can't know what a silent keeper holds |
 
@@ -27,7 +27,7 @@ its link dies, it wins the record and answers alone, and then its disk goes. Tha
 - Of two machines that can load the same commit, the first by name did. It lacked the trial of the request that had crashed the server, so the two crashed in turn for ever. The last primary now goes first.
 
 **What it costs.** `src/protocol` has grown by a tenth: seats and tails are more than the window and the canvass were. A build that is deployed without a backup is on one machine only.
-And where only one machine has storage, the others no longer wait for it.
+Where only one machine has storage, the others at first didn't wait for it, which was [a loss](a-stored-service-stays-stored.md).
 
 **What stayed.** `Parting` guards against stopping a replica whose partner can't reach the clients, which no vote shows. So it is about the stall, and not about data.
 

@@ -129,11 +129,19 @@ bool Durability::wants_keeper(const Situation& situation) {
     return false;
   if (only_keeper_stores_) return keeper_.is_on() || situation.makes_commits;
   if (is_paired_ && keeps_up(disk_.saved()) && keeps_up(*partners_)) return false;
-  return keeper_.is_on() || (situation.makes_commits && (since_anchor || !awaits_joiner()));
+  return keeper_.is_on() ||
+         (situation.makes_commits && (since_anchor || !awaits_joiner(situation.seats)));
 }
 
-// With no anchor a keeper needs the whole image. A joiner takes no longer, and may have most of it.
-bool Durability::awaits_joiner() const {
+// With no anchor a keeper needs the whole image, unless it has that. A joiner takes no longer, and
+// may have most of it.
+bool Durability::awaits_joiner(std::span<const OtherSeat> seats) const {
+  const auto is_whole = [](const OtherSeat& seat) { return seat.is_heard && seat.tail.is_whole; };
+  const auto may_join = [](const OtherSeat& seat) { return seat.is_heard && seat.runs_guest; };
+  const bool all_are_seated = seats.size() + 1 == kSeats;
+  if (std::ranges::any_of(seats, is_whole) ||
+      (all_are_seated && std::ranges::none_of(seats, may_join)))
+    return false;
   return !has_lost_partner_ && clocks_.awake < joiner_expected_at_ + kJoinerComesWithin &&
          is_sound(disk_.saved()) && (!partners_ || is_sound(*partners_));
 }

@@ -90,7 +90,7 @@ class Durability {
   uint64_t held_by(const Saved& saved, uint64_t by_guest) const;
   void keep_keeper(const Situation& situation);
   bool wants_keeper(const Situation& situation);
-  bool awaits_joiner() const;
+  bool awaits_joiner(std::span<const OtherSeat> seats) const;
   void await_disks();
   void pin(uint64_t cleared, uint64_t whole_twice);
   store::Position commit_of(uint64_t batch) const {

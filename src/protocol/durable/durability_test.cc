@@ -123,6 +123,23 @@ TEST_F(DurabilityTest, ButNotSoonerThanItsNewTailCouldBeSent) {
   EXPECT_EQ(machine.keeper_address, "k");
 }
 
+TEST_F(DurabilityTest, WithNoAnchorAJoinerGoesFirstIfOneIsHeard) {
+  machine.kept.bytes_since_anchor.reset();
+  seats[0].runs_guest = true;
+  run(500ms);
+  EXPECT_EQ(machine.keeper_address, "");
+  seats[0].is_heard = false;
+  run();
+  EXPECT_EQ(machine.keeper_address, "k");
+}
+
+TEST_F(DurabilityTest, UnlessTheKeeperHasTheImage) {
+  machine.kept.bytes_since_anchor.reset();
+  seats[0].runs_guest = seats[1].tail.is_whole = true;
+  run();
+  EXPECT_EQ(machine.keeper_address, "k");
+}
+
 TEST_F(DurabilityTest, APairWhoseDisksKeepUpHasNoKeeperAndMovesTheAnchor) {
   enrol();
   machine.stored.saved = commit(90);
