@@ -101,6 +101,10 @@ class ALonePrimaryMakesWay(KeeperTest):
         self.assertEqual(count(), 21)
         return lab, count, winner
 
+    def cut_etcd(self, lab, machine):
+        chain = "chain out { type filter hook output priority 0; tcp dport 2379 drop; }"
+        self.assert_succeeds(lab.run_on(machine, ["nft", f"table ip no_etcd {{ {chain}; }}"]))
+
     def assert_replaced(self, lab, count, winner):
         self.assertEqual(count(), 22)
         self.assertNotEqual(lab.status()["primary"], winner)
@@ -117,8 +121,7 @@ class ALonePrimaryMakesWay(KeeperTest):
 
     def test_when_it_loses_etcd(self):
         lab, count, winner = self.cut_link()
-        chain = "chain out { type filter hook output priority 0; tcp dport 2379 drop; }"
-        self.assert_succeeds(lab.run_on(winner, ["nft", f"table ip no_etcd {{ {chain}; }}"]))
+        self.cut_etcd(lab, winner)
         time.sleep(1)  # for its lease to end
         self.assert_replaced(lab, count, winner)
 
@@ -126,6 +129,14 @@ class ALonePrimaryMakesWay(KeeperTest):
         lab, count, winner = self.cut_link()
         lab.fault("cut clients")
         self.assert_replaced(lab, count, winner)
+
+    def test_so_does_one_with_a_backup_that_loses_etcd_and_then_its_disk(self):
+        lab, count = self.start_counting()
+        primary = lab.status()["primary"]
+        self.cut_etcd(lab, primary)
+        self.assertEqual(count(), 21)
+        lab.fault(f"fail-disk {primary}")
+        self.assert_replaced(lab, count, primary)
 
 
 class TheKeeperFails(KeeperTest):
@@ -167,6 +178,19 @@ class TheKeeperFails(KeeperTest):
         lab.fault("restart")
         self.assertEqual(answer(), "80")
         lab.wait_protected(30)
+
+    def test_one_with_no_room_for_the_state_keeps_its_changes_for_any_time(self):
+        lab, _ = self.start_counting(set=["k:storage.keeper_mib=64"])
+        client = self.connect(lab, timeout_s=30)
+        ask(client, "len(globals().setdefault('ballast', bytearray(os.urandom(80 << 20))))")
+        primary = lab.kill("backup")["primary"]
+        for turn in range(100):
+            ask(client, f"ballast.__setitem__(slice(1 << 20), bytes([{turn}]) * (1 << 20))")
+        lab.wait_for("the note", lambda now: "storage.keeper_mib" in now["note"])
+        lab.fault(f"kill {primary}")
+        lab.fault(f"wipe {primary}")
+        lab.fault("restart")
+        self.assertEqual(ask(client, "ballast[1000]"), 99)
 
     def test_one_that_is_told_to_end_first_waits_for_a_backup(self):
         lab, count = self.start_counting()

@@ -34,6 +34,8 @@ const char* describe(Health health) {
       return "the primary's copying of its image was starved of the processor";
     case Health::kSlowCard:
       return "the primary's network card was much slower than the backup's";
+    case Health::kDiskFailed:
+      return "the primary had lost its disk and the arbiter";
     case Health::kLeftOutOnTrial:
       return "clients were waiting, so the other two machines were tried";
     default:
@@ -353,6 +355,7 @@ Health Triage::guests_health(const Symptoms& symptoms) const {
 Health Triage::machines_health(const Symptoms& symptoms) const {
   if (gateway_.is_cut_off() && symptoms.backup_reaches_clients) return Health::kClientsUnreachable;
   if (symptoms.is_blocked && symptoms.backup_reaches_clients) return Health::kBlocked;
+  if (symptoms.disk_holds_all_up) return Health::kDiskFailed;
   if (!partner_ || partner_->guest_stands_still != 0) return Health::kHealthy;
   const bool must_part = verdict_since_ && hears_partner() && !is_cleared_;
   if (must_part && symptoms.copier_is_starved) return Health::kCopierStarved;

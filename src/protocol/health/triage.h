@@ -30,6 +30,7 @@ enum class Health : uint8_t {
   kCopierStarved,
   kSlowCard,
   kLeftOutOnTrial,  // no diagnosis: clients wait, and the other two machines may do better
+  kDiskFailed,      // and without the arbiter no keeper can stand in
 };
 // Of a primary that isn't healthy. Completes "... because".
 const char* describe(Health health);
@@ -57,6 +58,7 @@ class Triage {
     bool guest_crawls = false;
     bool copier_is_starved = false;
     bool has_runaway = false;  // see RunawayGuard
+    bool disk_holds_all_up = false;
     bool clients_wait = false;
     bool is_congested = false;
     bool waits_for_network = false;  // see Controller
