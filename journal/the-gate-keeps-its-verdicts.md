@@ -118,3 +118,19 @@ At `5f3340d`, from a fresh clone on 32 calm cores, it took **30 minutes, and so 
 The 1,047 tests in real time took 23.4. The first nine minutes of those finished only about 120 tests, the widest, and two samples showed two thirds of the processor idle. Just before, `--compute` with mostly cold caches had taken 19 minutes beside other work.
 
 1,401 checks passed, and one failed: recording a margin raised an error for a client that had stopped at a wrong answer, as that test demands. That is fixed. The next steps are to shard `sim_seeds`, and to stop the heavy writers from having the whole machine.
+
+## Why 22 minutes are out of reach while each test has its own cores
+
+The order of the jobs is not the cause. The system tests' last durations, times their cores, add up to 23 minutes of all 32 cores, and the run above took 23.4.
+
+| cores | tests | minutes of the whole machine |
+|---|---|---|
+| all | 15 | 4.0 |
+| 8 or 12 | 14 | 1.6 |
+| 5 or 6 | 55 | 2.0 |
+| 4 | 548 | 12.5 |
+| 1 to 3 | 346 | 2.9 |
+
+The processor is idle because most tests mostly wait. With no heavy writer alone the gain would be under three minutes. The rest needs tests without a timed load to share their cores, which changes the timing of some 500 tests of faults. That was not tried, since the machine was too crowded to tell its failures from others.
+
+`sim_seeds` now has eight cores, and the other long runs one for each 500 seeds. Shards would each have expected a failure of a known kind, and so been less strict.

@@ -149,6 +149,16 @@ TEST_F(DurabilityTest, APairWhoseDisksKeepUpHasNoKeeperAndMovesTheAnchor) {
   EXPECT_EQ(machine.anchor, commit(70));
 }
 
+TEST_F(DurabilityTest, APairWantsANewAnchorOnceATailWouldBeTooLong) {
+  enrol();
+  machine.kept.bytes_since_anchor = 8 << 20;
+  run();
+  EXPECT_FALSE(durability.anchor_is_old());
+  machine.kept.bytes_since_anchor = (8 << 20) + 1;
+  run();
+  EXPECT_TRUE(durability.anchor_is_old());
+}
+
 TEST_F(DurabilityTest, AKeeperStandsInForTheBackupsLateDisk) {
   enrol();
   machine.stored.saved = commit(90);

@@ -1,7 +1,5 @@
-// One machine releases at a time, also when the primary puts a living backup out.
-#include <gtest/gtest.h>
-
-#include "support/scripted_pair.h"
+// When a replica may send to clients.
+#include "support/pair_fixture.h"
 
 namespace abreast::replica {
 namespace {
@@ -11,6 +9,26 @@ bool has_lease(support::ScriptedEnvironment& machine) {
   machine.send_frame(Buffer(machine.frames_out.at(0)), 0);
   return machine.frames_out.size() > sent;
 }
+
+class LoneLease : public support::PairFixture {
+ protected:
+  // It falls silent while that is so, and no longer.
+  void expect_silence_while(bool& is_cut_off) {
+    pair.kill('B');
+    ASSERT_EQ(ask("x"), "x");
+    pair.run(2s);
+    ASSERT_TRUE(has_lease(a()));
+    is_cut_off = true;
+    pair.run(751ms);
+    EXPECT_FALSE(has_lease(a()));
+    is_cut_off = false;
+    EXPECT_TRUE(pair.run_until([&] { return has_lease(a()); }));
+  }
+};
+
+TEST_F(LoneLease, NeedsASecondSeatsWord) { expect_silence_while(a().keeper_cut); }
+
+TEST_F(LoneLease, NeedsTheArbitersWord) { expect_silence_while(a().arbiter_cut); }
 
 // The control channel fails at each moment in turn, and so at last just ahead of the verdict.
 TEST(Dismissal, OneThatTheBackupMissesTakesEffectOnlyOnceItsLeaseHasEnded) {
