@@ -256,7 +256,11 @@ void Spare::look_for_place(const Record& record, int64_t version) {
         "the other machines. If none has the state, `abreast create --discard-state` gives a new "
         "permit.");
   } else if (names_us && record.standby) {
-    set_note(fmt::format("Waiting for {} to take over.", record.standby->name));
+    constexpr const char* kWayOut =
+        " If it has lost its state too, only `abreast create --discard-state` starts the service "
+        "again, empty.";
+    set_note(fmt::format("Waiting for {} to take over.{}", record.standby->name,
+                         record.disks.empty() ? kWayOut : ""));
   } else if (names_us && !record.backup && !record.disks.empty()) {
     set_note("This machine was the last primary. Waiting to see whether the service is down.");
   } else if (names_us && !record.backup) {
