@@ -45,6 +45,12 @@ A primary that alone is out of memory now stands still, and its backup takes ove
 | The image on a tmpfs with a size | It needs a mount, and so a further capability. Not built. |
 | A timer of processor time, which would let an idle guest sleep | It is armed for the allowance of its last tick, so it would miss one that the host has lowered while the guest was idle. It is also only as fine as the kernel's tick. Not built. |
 
+**With keepers, no machine frees its shadow by itself.** A keeper's commits are made from the primary's. And without storage the backup's is what the keeper's tail leads on from: one that had freed it and was then dropped left answers on the primary alone,
+just when Linux was likeliest to kill that. If it took over instead, it filled its shadow again, into memory that was not there. So a backup no longer forgoes checkpoints, and the allowance alone keeps both machines alive.
+A primary that has no shadow fills one only if it fits. One that an operator lets serve alone still gives its own up.
+
+The tests also showed that a server which grew was held three times. The way back to the last commit kept the old bytes of each line, and for new memory those are zeros. Such lines now take a bit each.
+
 **Cost.** A pair that is that short of memory is unprotected, and its clients wait while the shadow is freed. If the backup has freed its own and etcd is away, an answer that needs a checkpoint waits for etcd. One more thread reads the machine's figures: each second with 16 GiB left, and up to 200 times as often with less. Ten signals a second on each of the guest's cores. A few system calls for each run of pages that has been freed, and on each core for each empty stretch: six more before Linux 6.14. A spare that joins warm is sent all of a block that was emptied since it was last fed.
 
 **Test.** [test_freed_memory.py](../tests/system/test_freed_memory.py). Its three tests of several cores and of older kernels fail at `627292d`, and `test_a_server_that_outgrows_both_machines_is_left_all_of_one` and `test_nor_those_that_it_leaves_while_it_has_no_backup` at `2eee30f`. `test_a_backup_whose_memory_runs_out_before_it_can_leave_makes_room_and_takes_over` fails at `73d70db`. That of a burst while `abreast` is held up showed the bug at `9392a07`, and passes with the allowance. An earlier test of a burst never showed anything: its server was at `memory_mib`, and aborted for want of a thread. Also [memory_watch_test.cc](../src/daemon/loop/memory_watch_test.cc).

@@ -186,27 +186,55 @@ class FreedMemory(SystemTest):
         self.lab.wait_protected(30)
         return filled
 
-    def test_a_server_that_outgrows_both_machines_is_left_all_of_one(self):
+    def wait_until_it_asks_to_leave(self, machine):
+        asks = lambda _: "can no longer hold the guest twice" in self.lab.log(machine)
+        self.lab.wait_for("the backup to ask to leave", asks, 20)
+
+    def test_a_backup_that_leaves_for_want_of_memory_still_has_what_the_keepers_tail_needs(self):
+        self.start_with_false_meminfo(verify=False)
+        filled = self.fill_guest_and_shadow()
+        self.assertEqual(self.ask("scatter"), 1)
+        self.lab.checkpoint()
+        status = self.lab.wait_protected()
+        self.leave_available(10, machines=status["backup"])
+        self.lab.wait_new_epoch(status)
+        self.assertEqual(self.ask("scatter"), 2)
+        self.lab.fault(f"kill {status['primary']}")
+        self.leave_available(3000, 4000)
+        self.lab.fault("restart")
+        self.assertEqual((self.ask("fill"), self.ask("scatter")), (filled, 3))
+
+    def test_a_server_that_outgrows_both_machines_is_left_all_of_one_on_an_operators_word(self):
         self.start_with_false_meminfo()
         filled = self.fill_guest_and_shadow()
         primary, backup = map(self.lab.wait_protected().get, ("primary", "backup"))
         backups_process = self.lab.state().nodes[backup].process
         holds_it_once = lambda *_: self.held_bytes(primary) < 1.5 * filled * MIB
         self.leave_available(10)
+        self.lab.wait_for("the backup to go", lambda _: not processes.is_alive(backups_process), 30)
+        self.assertEqual(self.ask("fill"), filled)
+        self.assertEqual(self.lab.status()["machines"][primary]["released_alone_bytes_total"], 0)
+        self.lab.fault("kill keeper")
+        self.lab.wait_for("the operator's word", lambda _: self.lab.abreast(primary, "serve-alone", "--yes").returncode == 0)
         self.lab.wait_for("less in use", holds_it_once, 5)
         self.leave_available(10 + filled)
         self.assertEqual(self.ask("scatter"), 1)
         # To fill the shadow again would end the only copy.
-        is_refused = lambda *_: re.search("could not join: .*too little memory", self.lab.log(primary))
-        self.lab.wait_for("the backup to go", lambda _: is_refused() or not processes.is_alive(backups_process))
         self.lab.fault("restart")
-        self.lab.wait_for("a refusal", is_refused)
+        self.lab.wait_for("a refusal", lambda _: "Cannot join" in self.lab.log(backup).rpartition("restarts")[2])
+        time.sleep(2)
+        self.assertIn("too little memory", self.lab.status()["machines"][primary]["note"])
         self.assertTrue(holds_it_once())
         self.leave_available(500)
         status = self.lab.wait_protected(20)
         self.assertEqual(status["machines"][backup]["images_differed_total"], 0)
         self.lab.kill("primary")
         self.assertEqual(self.ask("scatter"), 2)
+
+    def test_a_server_that_grows_is_held_twice_and_no_more(self):
+        self.start_with_false_meminfo(verify=False)
+        filled = self.fill_guest_and_shadow()
+        self.assertLess(self.held_bytes(self.lab.status()["primary"]), 2.5 * filled * MIB)
 
     def test_a_primary_that_alone_is_short_leaves_the_state_on_the_machine_with_room(self):
         self.start_with_false_meminfo()
@@ -216,23 +244,20 @@ class FreedMemory(SystemTest):
         self.ask("squat", 2)  # It grows by 2 MiB.
         time.sleep(1)
         log = self.lab.log(primary)
-        # A backup that has gone for another reason is rightly kept out.
-        self.assertNotRegex(log, "Alone in epoch.*too little memory")
-        if "Alone in epoch" not in log.rpartition("enters the record")[2]:
-            self.assertNotIn("No backup can join", log)
+        self.assertNotIn("gives up its shadow", log)
         self.leave_available(3000, 4000)
         self.lab.restart(30)
         self.lab.kill("primary")  # as Linux would
         self.assertEqual(self.ask("fill"), filled)
 
-    def test_a_backup_whose_memory_runs_out_before_it_can_leave_makes_room_and_takes_over(self):
+    def test_a_backup_whose_memory_runs_out_before_it_can_leave_takes_over(self):
         self.start_with_false_meminfo()
         filled = self.fill_guest_and_shadow()
         status = self.lab.wait_protected()
         self.lab.fault("pause arbiter")
         time.sleep(1)  # so that no drop is begun on the strength of its last answer
         self.leave_available(10)
-        self.wait_until_it_holds(status["backup"], 1.5 * filled * MIB)
+        self.wait_until_it_asks_to_leave(status["backup"])
         self.lab.fault(f"kill {status['primary']}")  # as Linux would
         self.leave_available(3000, 4000)
         self.lab.fault("resume")
@@ -241,7 +266,7 @@ class FreedMemory(SystemTest):
         self.lab.wait_for("a switchover", lambda now: now["primary"] == status["primary"], 30)
         self.assertEqual((self.ask("fill"), self.ask("scatter")), (filled, 2))
 
-    def test_a_backup_makes_room_for_a_burst_before_the_reserve_is_touched(self):
+    def test_a_backup_asks_to_leave_in_a_burst_before_the_reserve_is_touched(self):
         """The machines go on saying that 70 MiB are left, so only the server's growth tells."""
         self.start_with_false_meminfo(memory_mib=1024, verify=False)
         self.assertEqual(self.ask("burst"), 1)
@@ -253,12 +278,10 @@ class FreedMemory(SystemTest):
         self.leave_available(70)
         time.sleep(1)
         self.connection.sendall(b"burst\n")
-        has_made_room = lambda _: "the shadow goes now" in self.lab.log(status["backup"])
-        self.lab.wait_for("the backup to make room", has_made_room, 20)
+        self.wait_until_it_asks_to_leave(status["backup"])
         self.lab.fault(f"kill {status['primary']}")  # as Linux would
         self.lab.fault("resume")
         self.assertEqual(int(self.answers.readline()), 2)
-        self.wait_until_it_holds(status["backup"], 550 * MIB)
 
     def test_a_burst_while_abreast_is_held_up_does_not_fill_both_machines(self):
         """With 66 MiB left, the server takes 200."""

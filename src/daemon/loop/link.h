@@ -39,7 +39,7 @@ class Link {
                          const std::function<store::Journals&()>& journals,
                          const std::optional<store::LoadPlan>& plan);
   bool carries_image() const { return image_ != nullptr; }
-  // Nothing more is done with the image, and nobody is told: see Node::forgo_checkpoints().
+  // Nothing more is done with the image, and nobody is told.
   void stop_image() {
     if (image_) image_->stop();
   }

@@ -36,6 +36,9 @@ constexpr Duration kLookAtQuietGuestAfter = 5ms;
 constexpr const char* kGuestAwaitsMemory =
     "The server stands still, since this machine has no memory left to hold it twice. Free some, "
     "or restart the service on larger machines.";
+constexpr const char* kNoRoomForShadow =
+    "This machine has too little memory to hold the server twice, so no other can be given its "
+    "state, and answers leave only after `abreast serve-alone`. Free some.";
 constexpr Duration kLookAtMemoryEvery = 5ms;
 
 }  // namespace
@@ -124,16 +127,26 @@ void Loop::look_at_memory(Time now) {
     environment_.give_up_shadow();
     environment_.hang_up();
   }
+  const bool lacks_room = is_primary && !environment_.uses_shadow() &&
+                          !memory.has_room_for_shadow() &&
+                          (config_.storage.is_on() || config_.service.mode != replica::Mode::kSolo);
+  if (!std::exchange(lacks_room_for_shadow_, lacks_room) && lacks_room)
+    spdlog::warn(kNoRoomForShadow);
+  node_.set_room_for_shadow(!lacks_room);
   if (record == nullptr || !memory.is_outgrown()) return;
   if (!is_primary && !std::exchange(leaves_for_memory_, true)) {
     spdlog::warn("This machine can no longer hold the guest twice: give it more memory.");
     node_.leave();
   }
-  // A primary can't answer without its shadow, from which a keeper's commits are made too.
-  if (environment_.uses_shadow() && !is_primary && memory.is_running_out() &&
-      node_.forgo_checkpoints()) {
-    spdlog::warn("The memory is running out before the pair has parted, so the shadow goes now.");
+  // A keeper's commits are made from the primary's shadow, and its tail leads on from the backup's.
+  // So only a primary that needs no keeper can do without. A new primary may still be installing
+  // from its own.
+  if (record->serves_alone && !config_.storage.is_on() && environment_.uses_shadow() &&
+      !node_.deploy().is_under_way() && node_.status().role == "primary") {
+    spdlog::warn("This machine can no longer hold the guest twice, so it gives up its shadow.");
+    if (environment_.link().carries_image()) environment_.link().fail("it has too little memory");
     environment_.give_up_shadow();
+    node_.set_room_for_shadow(false);
   }
 }
 
@@ -305,6 +318,7 @@ Answer Loop::describe(bool with_histograms) {
     status.note = words_for(status.obstacle).sentence;
   }
   if (guest_awaits_memory_) status.note = kGuestAwaitsMemory;
+  if (lacks_room_for_shadow_) status.note = kNoRoomForShadow;
   if (status.serving && status.note.empty() && environment_.guest().is_outrun()) {
     status.note = fmt::format("Clients are being kept waiting: {}.",
                               replica::describe(replica::Cause::kLoad));

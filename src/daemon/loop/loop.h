@@ -70,6 +70,7 @@ class Loop {
   Duration busy_{};  // in rounds that had traffic
   Time memory_look_at_{};
   bool leaves_for_memory_ = false;
+  bool lacks_room_for_shadow_ = false;
   bool guest_awaits_memory_ = false;
   std::atomic<Time> turned_at_ = Clock::now();
   std::atomic<uint64_t> lineage_ = 0;  // of the state that it holds, or 0

@@ -59,8 +59,9 @@ bool MemoryWatch::is_outgrown() const {
   return is_to_blame(image_bytes_) && room_bytes_ < expected_bytes() + reserve_of(limit_bytes_);
 }
 
-bool MemoryWatch::is_running_out() const {
-  return is_to_blame(image_bytes_) && room_bytes_ < expected_bytes() + reserve_of(limit_bytes_) / 2;
+bool MemoryWatch::has_room_for_shadow() const {
+  return !is_to_blame(image_bytes_) ||
+         room_bytes_ >= image_bytes_ + expected_bytes() + reserve_of(limit_bytes_);
 }
 
 void MemoryWatch::look() {

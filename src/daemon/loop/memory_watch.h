@@ -1,7 +1,7 @@
 // Tells when the guest and its shadow no longer both fit into this machine's memory.
 //
 // A touch can't be refused, and twins grow in step, so Linux would kill both replicas when the
-// server had used only half of a machine. The pair does without its backup instead. If other
+// server had used only half of a machine. The backup leaves instead. If other
 // programs have most of the memory, nothing is given up: Linux is told to kill those first.
 //
 // That takes time, and `abreast` may be held up. So while there is a shadow, the guest grows only
@@ -29,8 +29,8 @@ class MemoryWatch {
   void note_image(uint64_t bytes, bool is_servers_doing, Time now);
   // The memory has nearly run out, or at this rate nearly will have before a backup could leave.
   bool is_outgrown() const;
-  // Half of the reserve has gone too, or will have. There may be no time left to wait for anybody.
-  bool is_running_out() const;
+  // For a machine that has none.
+  bool has_room_for_shadow() const;
   // How large the image may become until the next call, if the shadow is to follow it.
   uint64_t image_allowance_bytes() const { return allowance_bytes_; }
 

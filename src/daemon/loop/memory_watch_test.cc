@@ -61,12 +61,12 @@ TEST(MemoryWatch, FindsItSoonerTheFasterTheServerGrows) {
   EXPECT_FALSE(machine.is_outgrown_at(0));
 }
 
-TEST(MemoryWatch, LeavesASlowServerTimeToPartButNotABurst) {
-  Machine machine(500 * kMib);
-  ASSERT_TRUE(machine.is_outgrown_at(10 * kMib));
-  EXPECT_FALSE(machine.watch.is_running_out());
-  machine.watch.note_image(machine.image_bytes + 150 * kMib, true, machine.now + 10ms);
-  EXPECT_TRUE(machine.watch.is_running_out());
+TEST(MemoryWatch, HasRoomForAShadowOnlyBesideItsReserve) {
+  Machine roomy(25 * kGib);
+  Machine tight(24 * kGib + 256 * kMib);
+  ASSERT_FALSE(roomy.is_outgrown_at(0) || tight.is_outgrown_at(0));
+  EXPECT_TRUE(roomy.watch.has_room_for_shadow());
+  EXPECT_FALSE(tight.watch.has_room_for_shadow());
 }
 
 TEST(MemoryWatch, DoesNotTakeAResyncForTheServersGrowth) {

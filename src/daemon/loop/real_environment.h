@@ -43,7 +43,7 @@ class RealEnvironment final : public SeatEnvironment {
     return image_ ? image_->scrub_counts() : dirty::Scrubber::Counts{};
   }
   bool uses_shadow() const { return uses_shadow_; }
-  // Only for a node that forgoes checkpoints.
+  // Only for a primary without a backup, whose answers need no commit.
   void give_up_shadow();
 
   void start_guest() override;

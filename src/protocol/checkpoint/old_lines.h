@@ -15,7 +15,8 @@ struct LinesOfPage {
 };
 using LineSet = boost::unordered_flat_map<PageNumber, LineMask>;
 
-// It takes little more room than the lines that it names, however often they are written.
+// It takes little more room than the lines that it names, however often they are written. Lines of
+// zeros take none, or a server that grows would be held three times.
 class OldLines {
  public:
   // Just before `lines` of the page, which is at `bytes`, are written. The workers of a pool may
@@ -44,8 +45,10 @@ class OldLines {
     }
 
     std::vector<LinesOfPage> changes;
+    std::vector<LineMask> zeros;  // of each change, while there are bytes
     std::vector<std::unique_ptr<Line[]>> chunks;
     uint64_t line_count = 0;
+    uint64_t lines_in_chunks = 0;
     LineSet saved;  // since it grew large
   };
 

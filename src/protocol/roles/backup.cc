@@ -380,14 +380,6 @@ void Backup::keep_aside() {
   reported_.needs_checkpoint = 0;
 }
 
-// Its guest holds all that clients have been told, so it can still take over. But a checkpoint that
-// it has confirmed is only in the shadow until it is installed, and a switchover goes on from
-// there.
-bool Backup::forgo_checkpoints() {
-  forgoes_checkpoints_ |= replica_.leaving && !installer_.installing() && !paused();
-  return forgoes_checkpoints_;
-}
-
 // The guest is, or is about to be, the primary's as it was after `batch`.
 void Backup::start_from(uint64_t batch) {
   seal_log();

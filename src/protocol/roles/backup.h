@@ -38,7 +38,6 @@ class Backup : public Role, private lockstep::Outlet {
   bool on_message(const Message& message) override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   bool prepare_to_revive() override;
-  bool forgo_checkpoints() override;
   Obstacle obstacle() const override;
   void describe(Status& status) const override;
 

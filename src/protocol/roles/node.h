@@ -106,9 +106,9 @@ class Node {
   void leave();
   // What the arbiter now has of that kind.
   void on_restart_order(const std::optional<RestartOrder>& order);
-  // The machine needs the shadow's memory at once. If this returns true, the image may be stopped
-  // and its shadow discarded: the pair is parting, and this replica's state needs neither.
-  bool forgo_checkpoints() { return role_->forgo_checkpoints(); }
+  // False if the machine has no shadow, and to fill one would run it out of memory. A primary then
+  // makes no commits and takes no joiner, since Linux would kill the only copy.
+  void set_room_for_shadow(bool has_room) { replica_.has_room_for_shadow = has_room; }
   bool guest_is_busy() const { return replica_.guest && replica_.guest->is_busy(); }
   Duration guest_busy_time() const { return replica_.clocks.guest_busy; }
   // The record as this replica knows it, unless it is a spare.

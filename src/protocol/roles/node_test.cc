@@ -31,46 +31,15 @@ TEST_F(NodeTest, PrimaryWhoseGuestHangsStepsDown) {
   EXPECT_TRUE(receives_within("B", 500ms));
 }
 
-TEST_F(NodeTest, BackupThatForgoesCheckpointsConfirmsNoneAndCanStillTakeOver) {
+TEST_F(NodeTest, PrimaryWithNoRoomForItsShadowTakesNoJoinerUntilItHas) {
   ASSERT_EQ(ask("x"), "x");
-  EXPECT_FALSE(a().node().forgo_checkpoints());
-  EXPECT_FALSE(b().node().forgo_checkpoints());
-  a().arbiter_cut = true;
-  b().node().leave();
-  ASSERT_TRUE(b().node().forgo_checkpoints());
-  send("?");
-  EXPECT_FALSE(receives_within("xA", 50ms));
-  pair.kill('A');
-  EXPECT_TRUE(receives_within("xB", 500ms));
-}
-
-TEST_F(NodeTest, LinkIsNotBlamedForACheckpointThatALeavingBackupForgoes) {
-  b().image_held = true;
-  send("?");
-  // Its guest can then give no new sign that it is well.
-  ASSERT_TRUE(pair.run_until([&] { return !a().node().wants_frames(); }));
-  b().node().leave();
-  ASSERT_TRUE(b().node().forgo_checkpoints());
+  pair.kill('B');
   ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
-  EXPECT_EQ(pair.arbiter.record().reason, "the backup was asked to stop");
-}
-
-TEST_F(NodeTest, BackupKeepsItsShadowWhileItInstallsFromIt) {
-  b().install_held = true;
-  ASSERT_TRUE(a().node().request_checkpoint());
-  pair.run(20ms);
-  a().arbiter_cut = true;
-  b().node().leave();
-  EXPECT_FALSE(b().node().forgo_checkpoints());
-  b().install_held = false;
-  pair.run(5ms);
-  EXPECT_TRUE(b().node().forgo_checkpoints());
-}
-
-TEST_F(NodeTest, PrimaryMayForgoCheckpointsBeforeItHasDroppedItsBackup) {
-  b().node().leave();
-  ASSERT_TRUE(pair.run_until([&] { return a().node().forgo_checkpoints(); }));
-  EXPECT_TRUE(a().node().record()->backup);
+  a().node().set_room_for_shadow(false);
+  pair.restart('B');
+  EXPECT_FALSE(pair.run_until([&] { return pair.arbiter.record().backup.has_value(); }));
+  a().node().set_room_for_shadow(true);
+  EXPECT_TRUE(pair.run_until([&] { return pair.arbiter.record().backup.has_value(); }));
 }
 
 TEST_F(NodeTest, PrimaryThatIsHeardButHearsNothingIsReplacedInTime) {

@@ -46,7 +46,6 @@ class Primary : public Role {
   bool prepare_to_revive() override;
   bool request_checkpoint(Overwrite overwrite) override;
   bool give(const wire::Order& order) override;
-  bool forgo_checkpoints() override { return backups_tenure_ == Tenure::kEnding && !paused(); }
   std::optional<std::string> request_deploy(const DeployOrder& order) override;
   bool may_end() const override;
   Obstacle obstacle() const override;

@@ -183,14 +183,14 @@ std::optional<std::string> Primary::peer_fault() const {
     return "a switchover took too long";
   }
   if (is_replacing_backup_) return "its disk was slow, full or failing";
-  // One that is leaving may have stopped taking checkpoints, which is no fault of the link's.
+  // One that leaves for want of memory may stand still, which is no fault of the link's.
   if (auto cause = controller_.backup_must_go())
     return peer_->fault(/*may_leave=*/true).value_or(replica::describe(*cause));
   return std::nullopt;
 }
 
 bool Primary::accepts_link() const {
-  if (deploy_.holds_guest() || keeps_way_back()) return false;
+  if (deploy_.holds_guest() || keeps_way_back() || !replica_.has_room_for_shadow) return false;
   // A new service's resync would stand still until its first checkpoint was on the disk.
   if (first_epoch_ == 0 && replica_.disk.saved().state == DiskHealth::kCatchingUp) return false;
   return replica_.settings.mode != Mode::kSolo && !peer_ && !founding_ && !session_.swapping() &&

@@ -101,6 +101,7 @@ struct Replica {
   Time join_failed_at = Time::min();
   std::optional<RestartOrder> restart_order;  // the latest, which may be void
   bool leaving = false;                       // see Node::leave()
+  bool has_room_for_shadow = true;            // see Node::set_room_for_shadow()
 
   // These are all made afresh on becoming a spare. A spare has no session, and at first no guest.
   Member self;
@@ -180,7 +181,6 @@ class Role {
   virtual std::optional<std::string> request_deploy(const DeployOrder& /*order*/) {
     return "Only the primary can deploy. `abreast status` names it.";
   }
-  virtual bool forgo_checkpoints() { return false; }
   virtual bool give(const wire::Order& /*order*/) { return false; }
   // Whether the process could end now, and take nothing that the service needs.
   virtual bool may_end() const { return false; }
