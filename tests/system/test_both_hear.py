@@ -70,7 +70,7 @@ class BothHear(FaultTest):
         self.assertNotIn(BARE_ACK_BYTES, sizes)
 
     def test_hearing_lasts_through_a_switchover_and_a_failover_to_a_spare(self):
-        lab = self.start_lab(both_hear=True, spares=1)
+        lab = self.start_lab(both_hear=True, spares=1, keeper=True)
         with self.load(lab):
             self.wait_hearing(lab, True)
             lab.switch_over()
