@@ -30,7 +30,8 @@ class QueueProbe {
     if (now < sent_at_ + std::max(wait, distance + distance / 4)) return false;
     // A queue that was long, and now loses requests, is as long as it can be.
     const Duration longest = std::max(median(), samples_[2]);
-    const bool was_long = std::exchange(sent_congested_, congested) || congested ||
+    const bool is_known = congested || others_show_a_queue(now);
+    const bool was_long = std::exchange(sent_congested_, is_known) || congested ||
                           (is_queued(longest) && longest - least_ >= tuning::kCongestedAt);
     if (unanswered_++ > 0 && was_long) add(wait);
     sent_at_ = now;
@@ -79,7 +80,7 @@ class QueueProbe {
 
   // By an answer, and not by a request that was lost.
   bool has_shown_a_queue(Time now) const {
-    if (now < others_queued_at_ + tuning::kQueueProbeLostAfter) return true;
+    if (others_show_a_queue(now)) return true;
     return now < sent_at_ + 3 * tuning::kQueueProbeLostAfter && is_queued(last_trip_) &&
            last_trip_ - least_ >= tuning::kCongestedAt;
   }
@@ -106,6 +107,9 @@ class QueueProbe {
   static constexpr int kLateAnswersInQueue = 2;
   static constexpr size_t kAnswersThatShowDistance = 8;
 
+  bool others_show_a_queue(Time now) const {
+    return now < others_queued_at_ + tuning::kQueueProbeLostAfter;
+  }
   Duration median() const {
     const auto [low, high] = std::minmax(samples_[0], samples_[1]);
     return std::clamp(samples_[2], low, high);
