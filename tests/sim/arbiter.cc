@@ -180,6 +180,11 @@ void Arbiter::split(const Host& host, Duration length) {
   split_ = {host.index(), world_.now() + length, {{copy}, ++splits_}};
 }
 
+void Arbiter::begin_with(const Record& record) {
+  latest_ = record;
+  restart_from({encode_record(record), cluster_.states.back().version});
+}
+
 void Arbiter::restart_from(State state) {
   world_.trace("arbiter: now has version {} of {}", state.version, state.text.value_or("nothing"));
   cluster_ = {{std::move(state)}};

@@ -19,6 +19,8 @@ class Arbiter {
   // That machine's disk has synced its promise of that ballot.
   void note_promise(const Host& host, const replica::Ballot& ballot);
 
+  // It has never held anything but that.
+  void begin_with(const replica::Record& record);
   void wipe() { restart_from({}); }
   // To any earlier state.
   void roll_back();

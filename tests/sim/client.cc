@@ -46,6 +46,12 @@ void Client::inquire() {
   alarm_.ring_by(act_at_);
 }
 
+void Client::expect_reset() {
+  if (session_ == nullptr) return;
+  may_be_reset_ = session_->meets_restart = true;
+  may_miss_reset_ = world_.scenario.weather != Weather::kCalm;
+}
+
 void Client::deliver(Bytes bytes) {
   wire::Frame frame = wire::parse_frame(bytes).value_or(wire::Frame{});
   auto former = former_macs_.find(frame.destination);
@@ -196,7 +202,8 @@ void Client::go_round() {
   }
   if (session_ != nullptr) write();
   // As on Linux by default, it waits for the server's RST for ever, unless the network lost it.
-  habits_.keeps_alive = !may_be_reset_ || world_.network->failed_at() >= connected_at_;
+  habits_.keeps_alive =
+      !may_be_reset_ || may_miss_reset_ || world_.network->failed_at() >= connected_at_;
   tcp_.advance(habits_);
 
   bool owed = closing_ || std::ranges::any_of(unanswered_, [&](uint16_t id) {
@@ -248,7 +255,7 @@ void Client::connect() {
   unsent_.clear();
   unanswered_.clear();
   parsed_bytes_ = 0;
-  may_be_reset_ = false;
+  may_be_reset_ = may_miss_reset_ = false;
   connected_at_ = world_.now();
   asked_alone_at_.reset();
   linger_until_ = kNever;
@@ -283,7 +290,7 @@ void Client::add_request() {
                        : random_.one_of({Kind::kClose, Kind::kReset});
     // A twin's reset is no answer, and so shows no hang.
     if (world_.scenario.writers >= Writers::kOneHangs) request.kind = Kind::kClose;
-    may_be_reset_ = request.kind == Kind::kReset || request.kind == Kind::kMaybeReset;
+    may_be_reset_ |= request.kind == Kind::kReset || request.kind == Kind::kMaybeReset;
   }
   // It repeats the first on its next connection. A third would have its address barred.
   if (world_.scenario.crash_takes && crashes_sent_ < 2 &&

@@ -20,6 +20,8 @@ class Client {
   void give_up() {
     if (session_ != nullptr) abandon();
   }
+  // The server has been started anew.
+  void expect_reset();
   // Its timer has doubled, and may take seconds to send again what an outage has lost.
   bool has_backed_off() const { return session_ != nullptr && tcp_.backoff > 0; }
   // For how long it has had an established connection that owes it something and gives it nothing.
@@ -73,6 +75,7 @@ class Client {
   bool closing_ = false;
   int crashes_sent_ = 0;
   bool may_be_reset_ = false;
+  bool may_miss_reset_ = false;  // since the machine that owes it may fail
   bool reads_slowly_ = false;
   Time connected_at_{};
   std::optional<Time> asked_alone_at_;  // the latest request, if all before it had been answered

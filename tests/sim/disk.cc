@@ -122,6 +122,12 @@ void Disk::wipe() {
   set_trouble(0, false);
 }
 
+void Disk::forget_seat(std::string record) {
+  contents_.kept = {};
+  contents_.kept_record = std::move(record);
+  copies_.clear();
+}
+
 // The kept record may be on another disk.
 void Disk::roll_back() {
   Random& random = world_.random;

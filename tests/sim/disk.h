@@ -81,6 +81,8 @@ class Disk final : store::Disk {
   // Faults. All but the last are for a machine that is off.
   void lose_power();
   void wipe();
+  // As a release without seats would have left it, with that record.
+  void forget_seat(std::string record);
   bool has_copy() const { return !copies_.empty(); }
   void roll_back();  // to any of those
   void set_trouble(int change, bool is_full);

@@ -11,10 +11,10 @@ namespace abreast::sim {
 
 // In the order of Faults::Kind.
 constexpr std::array kKindNames = {
-    "kill",     "power",  "stop",     "pause",    "g-kill",  "g-hang",  "link",     "one-way",
-    "one-link", "reset",  "slow",     "lane",     "g-slow",  "mute",    "path",     "clients",
-    "arbiter",  "flaky",  "wipe",     "rollback", "isolate", "all-cut", "snapshot", "forget",
-    "split",    "d-slow", "d-broken", "d-wipe",   "d-old",   "blackout"};
+    "kill",     "power",   "stop",   "pause",    "g-kill",   "g-hang",  "link",     "one-way",
+    "one-link", "reset",   "slow",   "lane",     "g-slow",   "revert",  "mute",     "path",
+    "clients",  "arbiter", "flaky",  "wipe",     "rollback", "isolate", "all-cut",  "snapshot",
+    "forget",   "split",   "d-slow", "d-broken", "d-wipe",   "d-old",   "blackout", "upgrade"};
 static const auto& names_of(Faults::Kind /*any*/) { return kKindNames; }
 
 constexpr Duration kForEver = 1h;
@@ -30,7 +30,7 @@ Faults::Faults(World& world)
       single_(world.scenario.weather == Weather::kSingleFaults),
       stalls_are_limited_(world.scenario.weather != Weather::kOverlapping &&
                           !world.scenario.clients_lose_packets() &&
-                          world.scenario.ailment != Ailment::kLoss &&
+                          world.scenario.ailment != Ailment::kLoss && !world.scenario.restarts &&
                           !world.scenario.settings.pause_when_alone),
       between_switchovers_(
           world.scenario.strain || world.scenario.ailment
@@ -202,7 +202,7 @@ std::set<replica::Cause> Faults::true_causes_of(Kind kind) {
 
 bool Faults::is_of_one_machine(Kind kind) {
   return (kind <= Kind::kCutArbiter && kind != Kind::kSlowLink) || kind == Kind::kIsolate ||
-         (kind >= Kind::kSlowDisk && kind != Kind::kBlackout);
+         (kind >= Kind::kSlowDisk && kind < Kind::kBlackout);
 }
 
 // Not if it is over at once, or the settings say to pause for it, or nothing could show it.
@@ -215,6 +215,7 @@ bool Faults::may_last(Kind kind, const Host& victim) const {
     case Kind::kStop:
     case Kind::kKillGuest:
     case Kind::kResetLink:
+    case Kind::kRevert:
     case Kind::kBreakPath:
       return false;
     case Kind::kCutArbiter:
@@ -240,7 +241,7 @@ Faults::Kind Faults::choose_kind() {
 Faults::Kind Faults::draw_kind() {
   if (world_.scenario.settings.stores && random_.percent(35)) {
     return random_.one_of({Kind::kSlowDisk, Kind::kBreakDisk, Kind::kWipeDisk, Kind::kRollBackDisk,
-                           Kind::kBlackout, Kind::kBlackout, Kind::kBlackout});
+                           Kind::kBlackout, Kind::kBlackout, Kind::kBlackout, Kind::kUpgrade});
   }
   if (!single_) return static_cast<Kind>(random_.below(static_cast<int>(Kind::kSlowDisk)));
   // Until it has heard that its backup is in the record, a primary needs the arbiter.
@@ -308,6 +309,9 @@ void Faults::inflict(Kind kind, Host& victim, Duration length, bool for_all) {
     case Kind::kResetLink:
       victim.reset_link();
       return heal_after(300ms, [] {});
+    case Kind::kRevert:
+      victim.revert();
+      return heal_after(300ms, [] {});
     case Kind::kSlowLink:
       raise_for(world_.slow_links, length);
       return heal_after(length + 300ms, [] {});  // what was slowed is still on its way
@@ -359,6 +363,8 @@ void Faults::inflict(Kind kind, Host& victim, Duration length, bool for_all) {
       return strike_disk(kind, victim, length);
     case Kind::kBlackout:
       return black_out(victim, length);
+    case Kind::kUpgrade:
+      return upgrade(victim, length);
     case Kind::kCutArbiter: {
       for (size_t other = 0; other < kMaxMachines; ++other) {
         if (for_all || other == index) raise_for(world_.arbiter_cuts.at(other), length);
@@ -457,6 +463,26 @@ void Faults::black_out(Host& victim, Duration length) {
   if (strikes && (!single_ || (disks >= 2 && was_protected_))) spoil_disk(spoilage, victim);
 }
 
+// The pair was stopped under a release that had no seats and no keepers. Both its disks have all.
+void Faults::upgrade(Host& victim, Duration length) {
+  const Oracle& oracle = *world_.oracle;
+  const bool is_plain = oracle.is_protected() && oracle.primary()->status().keeper.empty() &&
+                        std::ranges::none_of(oracle.record().seats, &replica::Seat::keeps) &&
+                        unhealed_ == 0;
+  if (!is_plain) return;
+  world_.count("upgrades from a record without seats");
+  replica::Record record = oracle.record();
+  record.seats.clear();
+  record.revision = 0;
+  for (const auto& host : world_.hosts) {
+    host->crash(true);
+    host->disk().forget_seat(host->runs_guest() ? encode_record(record) : "");
+  }
+  world_.arbiter->begin_with(record);
+  world_.oracle->on_upgrade(record);
+  black_out(victim, length);
+}
+
 void Faults::cut_links(const Host& victim, bool outwards, bool inwards, Duration length) {
   for (size_t other = 0; other < kMaxMachines; ++other) {
     if (outwards) raise_for(world_.link_cuts.at(victim.index()).at(other), length);
@@ -499,6 +525,12 @@ void Faults::play_operator() {
   if (!single_ && !world_.scenario.needs_no_revival && random_.percent(3)) {
     world_.hosts[random_.below(world_.hosts.size())]->restore_record(false);
   }
+  // Two seats may only be out of reach.
+  if (Host* primary = world_.oracle->primary();
+      world_.scenario.operator_is_hasty && !world_.scenario.needs_no_revival &&
+      primary != nullptr && random_.percent(1) &&
+      primary->status().note.find("serve-alone") != std::string::npos)
+    primary->restore_record(true);
   if (world_.now() < operator_comes_at_) return;
   operator_comes_at_ = world_.now() + 200ms;
   for (const auto& each : world_.hosts) follow_note(*each);

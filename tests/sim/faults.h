@@ -47,6 +47,7 @@ class Faults {
     kSlowLink,
     kBlockLane,
     kSlowGuest,
+    kRevert,
     kMute,
     kBreakPath,
     kCutClients,
@@ -65,6 +66,7 @@ class Faults {
     kWipeDisk,
     kRollBackDisk,
     kBlackout,
+    kUpgrade,
   };
 
  private:
@@ -101,6 +103,7 @@ class Faults {
   void strike_disk(Kind kind, Host& victim, Duration length);
   void spoil_disk(Kind kind, Host& victim);
   void black_out(Host& victim, Duration length);
+  void upgrade(Host& victim, Duration length);
   void follow_note(Host& host);
   void play_operator();
 

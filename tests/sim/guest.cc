@@ -255,7 +255,7 @@ void Guest::accept(const wire::InPacket& header, const wire::Tuple& tuple,
   if (connection == nullptr) return world_.count("SYNs refused by a full guest");
   *connection = {header.incarnation, tuple, header.next_hop};
   connection->tcp.accept(opening(), syn);
-  world_.oracle->on_accept(header.incarnation, tuple, syn.sequence);
+  world_.oracle->on_accept(header.incarnation, tuple, syn.sequence, memory_->server);
   connection->tcp.advance(habits_);
 }
 

@@ -40,6 +40,7 @@ struct alignas(checkpoint::kPageBytes) GuestMemory {
   uint8_t setbacks;  // since the last cut
   wire::ServerPhase phase;
   uint64_t release;      // whose image it is
+  uint64_t server;       // 0, or the number that Restarts gave it
   uint64_t last_signal;  // its id
   Time exits_at;         // if it is not zero
   Books books;

@@ -75,9 +75,9 @@ void History::compare(const Session& session, const Replayed& replayed) {
     world_.require(difference.in2 == replayed.stream.end() && all_served && !replayed.reset,
                    "P2: the stream of session {} ended early", session.number);
   }
-  world_.require(
-      session.ending != Session::Ending::kResetByServer || replayed.reset || session.crashes_server,
-      "P3: session {} was reset, and not by the server", session.number);
+  world_.require(session.ending != Session::Ending::kResetByServer || replayed.reset ||
+                     session.crashes_server || session.meets_restart,
+                 "P3: session {} was reset, and not by the server", session.number);
 }
 
 }  // namespace abreast::sim

@@ -18,6 +18,7 @@ struct Session {
   Buffer received;
   Ending ending = Ending::kNone;
   bool crashes_server = false;
+  bool meets_restart = false;
 };
 
 class History {

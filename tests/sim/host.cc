@@ -79,6 +79,7 @@ void Host::start() {
   clock_rate_ = 1 + random.one_of({-1.0, -0.01, 0.0, 0.01, 1.0}) * kMaxDriftPercent / 100;
   set_wall_clock();
   guest_paused_until_ = {};
+  last_word_.clear();
   process_ = std::make_shared<Process>();
   if (settings_.stores) disk_.start();
   keeping_.start();
@@ -127,12 +128,6 @@ void Host::pause(Duration length, bool with_guest) {
   if (with_guest) guest_paused_until_ = process_->paused_until;
   if (with_guest && length.count() % 2 == 0) process_->kernel_paused_until = process_->paused_until;
   wake_by(process_->paused_until);
-}
-
-// No simulated state crashes by itself.
-bool Host::start_guest_on_files() {
-  world_.require(false, "rule 26: {} started the server anew, though its state was sound", name());
-  return true;
 }
 
 void Host::kill_guest(replica::Death death) {

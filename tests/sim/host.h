@@ -76,6 +76,9 @@ class Host final : public replica::Environment {
   bool is_unchecked() const { return process_->is_unchecked; }
   // Even if its guest has just been killed.
   const Books& books() const { return memory().books; }
+  uint64_t server() const { return memory().server; }
+  // Its guest is from before such a fault, and no operator has revived it.
+  bool is_reverted() const { return running() && process_->is_reverted; }
 
   // Faults. They may strike in the middle of any call from the node.
   void start();
@@ -86,6 +89,9 @@ class Host final : public replica::Environment {
   void kill_guest(replica::Death death = replica::Death::kUnexplained);
   void hang_guest_until(Time time);
   void reset_link();
+  // As the others see a machine that is put back with its memory: they have heard later words than
+  // it remembers, and its link is reset. Its memory itself can't be copied, and so stays as it is.
+  void revert();
   void set_wall_clock();
   void restore_record(bool confirmed);
   void ask_for_switchover();
@@ -268,6 +274,8 @@ class Host final : public replica::Environment {
     bool changed_role = false;
     bool is_replica = false;
     uint64_t replayed = 0;
+    bool is_reverted = false;
+    uint64_t reverted_life = 0;  // whose words seem to come from a later round
     bool dead = false;
     bool owes_word_of_switchover = false;  // to its guest
 
@@ -334,6 +342,7 @@ class Host final : public replica::Environment {
   void work_later(replica::Work& work, Duration takes, std::function<replica::Work()> job);
   void note_trial();
   void watch_deploy();
+  void replace_guest();
   void watch_oath();  // in host_seats.cc
   void start_loading(const std::optional<store::LoadPlan>& plan);
   void on_loaded();

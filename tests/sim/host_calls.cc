@@ -4,6 +4,7 @@
 #include "sim/oracle.h"
 #include "sim/overload.h"
 #include "sim/replays.h"
+#include "sim/restarts.h"
 
 namespace abreast::sim {
 
@@ -12,6 +13,22 @@ constexpr Duration kRestartAfterFailing = 200ms;
 
 void Host::start_guest() {
   world_.oracle->before_discarding_state(*this);
+  replace_guest();
+  // A replica draws its incarnation just before it starts a guest.
+  process_->incarnation = last_random_;
+}
+
+bool Host::start_guest_on_files() {
+  const auto books = std::make_unique<Books>(memory().books);
+  replace_guest();
+  discard_shadow();
+  process_->has_state = true;
+  process_->guest->memory().books = *books;
+  process_->guest->memory().server = world_.restarts->start_server(*this);
+  return true;
+}
+
+void Host::replace_guest() {
   end_feed();
   process_->copier.reset();
   if (process_->journals) process_->journals->leave_shadow();
@@ -27,14 +44,13 @@ void Host::start_guest() {
   discard_next_guest();
   process_->is_overhearing = process_->owes_word_of_switchover = false;
   world_.replays->on_new_guest(index_);
-  // A replica draws its incarnation just before it starts a guest.
-  process_->incarnation = last_random_;
+  process_->is_reverted = false;
   watch_guest();
 }
 
 void Host::seed_guest() {
   process_->has_state = true;
-  world_.oracle->on_founding(last_secret_);
+  if (server() == 0) world_.oracle->on_founding(last_secret_);
 }
 
 void Host::resume_guest() {
@@ -77,7 +93,10 @@ void Host::write_to_guest(std::initializer_list<Bytes> record) {
       wire::Batch::kSwitchedOver | wire::Batch::kResend | wire::Batch::kRevived;
   world_.require(!owes_word || (batch->flags & kNewPrimary) != 0,
                  "contract: a guest was not told of a switchover");
-  if ((batch->flags & wire::Batch::kRevived) != 0) world_.oracle->on_revival();
+  if ((batch->flags & wire::Batch::kRevived) != 0) {
+    process_->is_reverted = false;
+    world_.oracle->on_revival();
+  }
   if ((batch->flags & wire::Batch::kResend) == 0) return;
   bool backup_releases = process_->term == kNoTerm && process_->link;
   world_.oracle->on_resend(backup_releases ? process_->link->backups_term : process_->term);

@@ -2,18 +2,34 @@
 #include "protocol/seats/oath.h"
 #include "sim/arbiter.h"
 #include "sim/host.h"
+#include "sim/oracle.h"
 
 namespace abreast::sim {
 
 constexpr Duration kSlowDelay = 150ms;
 constexpr Duration kRepeatedAfter = 200ms;
+constexpr uint64_t kForgottenRounds = 1'000'000;
+
+void Host::revert() {
+  const std::optional<replica::Word> word = last_word();
+  if (!running() || !word) return;
+  world_.oracle->holders().before_loss(*this);
+  process_->reverted_life = word->own.life;
+  process_->is_reverted = is_in(world_.oracle->record());
+  reset_link();
+}
 
 void Host::send_to_seat(const std::string& address, Bytes message) {
   world_.require(message.size() <= replica::kLongestSeatMessage, "contract: a word is too long");
   watch_oath();
   last_word_.assign(message.begin(), message.end());
+  if (process_->reverted_life != 0) {
+    replica::Word word = last_word().value();
+    if (word.own.life == process_->reverted_life) word.own.round += kForgottenRounds;
+    last_word_ = encode_word(word);
+  }
   Host& other = *world_.hosts.at(address.at(0) - 'a');
-  act([this, &other, bytes = Buffer(message.begin(), message.end())]() mutable {
+  act([this, &other, bytes = last_word_]() mutable {
     if (!other.running() || world_.link_cuts[index_][other.index_] > 0) return;
     Random& random = world_.random;
     const bool is_slow = world_.slow_links > 0 && random.percent(20);

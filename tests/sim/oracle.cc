@@ -8,6 +8,7 @@
 #include "sim/issuer.h"
 #include "sim/network.h"
 #include "sim/overload.h"
+#include "sim/restarts.h"
 
 namespace abreast::sim {
 
@@ -24,13 +25,14 @@ static uint64_t hash_input_of(const wire::Tuple& dialled) {
 }
 
 void Oracle::on_accept(wire::Incarnation incarnation, const wire::Tuple& tuple,
-                       wire::Sequence initial) {
+                       wire::Sequence initial, uint64_t server) {
   auto [entry, fresh] =
       streams_.try_emplace(incarnation, Stream{tuple, {}, initial, incarnation >> kBitsBelowEpoch});
   Stream& stream = entry->second;
   world_.require(stream.tuple == tuple && stream.client_initial == initial,
                  "contract: incarnation {:x} names two connections", incarnation);
   if (!fresh) return;
+  stream.server = server;
   // Two lives of a tuple with nearly the same numbers would confuse any TCP.
   uint32_t wrap_percent = incarnations_.contains(tuple) ? 0 : world_.scenario.wrap_percent;
   stream.initial = initial_sequence(world_.random, wrap_percent);
@@ -89,7 +91,9 @@ bool Oracle::has_majority() const {
 
 // A founder that has yet to release anything may have the only state.
 bool Oracle::can_recover() const {
-  const auto lives = [](const Host* host) { return host != nullptr && !host->is_spare(); };
+  const auto lives = [](const Host* host) {
+    return host != nullptr && !host->is_spare() && !host->is_reverted();
+  };
   return lives(primary()) || (has_majority() && (lives(backup()) || has_begun()));
 }
 
@@ -103,7 +107,9 @@ bool Oracle::seats_are_taken() const {
 
 // They take a moment to miss a seat.
 bool Oracle::is_protected() const {
-  auto says_so = [](const Host* host) { return host != nullptr && host->status().is_protected; };
+  auto says_so = [](const Host* host) {
+    return host != nullptr && !host->is_reverted() && host->status().is_protected;
+  };
   return says_so(primary()) && says_so(backup()) && seats_are_taken();
 }
 
@@ -213,6 +219,11 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
   }
 }
 
+void Oracle::on_upgrade(const replica::Record& record) {
+  record_ = record;
+  was_seated_ = false;
+}
+
 // The names that its primary gave to connections died with that, unseen, and may be given again.
 void Oracle::undo_epoch() {
   world_.count("switchovers that an operator undid");
@@ -247,6 +258,7 @@ void Oracle::on_revival() {
 }
 
 void Oracle::before_discarding_state(const Host& host) {
+  if (host.is_reverted() || world_.restarts->is_ordered()) return;
   const bool is_on_disks = world_.scenario.settings.stores && last_epoch_released_in_ > 0;
   // A joiner may have asked in vain just before a primary's last request put it in the record.
   const bool is_needed = primary() == &host || (backup() == &host && backup_knows_its_place_);
@@ -286,6 +298,7 @@ void Oracle::on_frame(const Host& sender, Bytes bytes) {
   }
   if (frame.type == wire::kEtherTypeArp) return;
   if (is_current) last_epoch_released_in_ = record_.epoch;
+  if (is_current) world_.restarts->on_heard(sender);
   if (world_.collector->on_frame(sender, frame)) return;
   auto packet = wire::parse_packet(frame.payload);
   bool sound =
@@ -432,6 +445,10 @@ void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
     world_.trace("{} releases: {:x} port {} {}", sender.name(), incarnation,
                  segment.destination_port,
                  describe(segment, stream.initial, stream.client_initial));
+  }
+  if (stream.server != sender.server()) {
+    return world_.require(segment.has(wire::kRst), "restart: {} carried on with port {}",
+                          sender.name(), segment.destination_port);
   }
   if (stream.predates_revival && sender.status().record->epoch >= revived_in_epoch_) {
     return world_.require(segment.has(wire::kRst), "revival: {} carried on with port {}",

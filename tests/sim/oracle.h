@@ -20,7 +20,8 @@ class Oracle {
   explicit Oracle(World& world) : world_(world), holds_(world.scheduler), holders_(world) {}
 
   void on_founding(const replica::Secret& secret) { secret_ = secret; }
-  void on_accept(wire::Incarnation incarnation, const wire::Tuple& tuple, wire::Sequence initial);
+  void on_accept(wire::Incarnation incarnation, const wire::Tuple& tuple, wire::Sequence initial,
+                 uint64_t server);
   void on_dial(wire::Incarnation incarnation, const wire::Tuple& tuple);
   // Stands for the keyed hash, and chooses numbers that are about to wrap.
   wire::Sequence wire_initial(const replica::Secret& secret, uint64_t value) const;
@@ -60,6 +61,7 @@ class Oracle {
   // It `restores` if it counts more restorations than what it overwrote, if anything.
   void on_new_record(const replica::Record& record, bool restores);
   void on_revival();
+  void on_upgrade(const replica::Record& record);
   void on_stamp(const std::string& machine, Time stamp);
   void before_discarding_state(const Host& host);
   void before_stopping(const Host& host);
@@ -121,6 +123,7 @@ class Oracle {
     bool lost_frames = false;
     bool may_have_gaps = false;
     bool predates_revival = false;
+    uint64_t server = 0;
   };
 
   bool seats_are_taken() const;

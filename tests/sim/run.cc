@@ -12,6 +12,7 @@
 #include "sim/overload.h"
 #include "sim/pair_rule.h"
 #include "sim/replays.h"
+#include "sim/restarts.h"
 #include "sim/sickness.h"
 
 namespace abreast::sim {
@@ -48,6 +49,7 @@ class Director {
     world_.oracle->check_no_time_was_lost();
     world_.oracle->check_resets_have_left();
     world_.collector->check_none_is_missing();
+    world_.restarts->check_each_was_obeyed();
     judge_counts();
     return true;
   }
@@ -82,6 +84,8 @@ class Director {
 
   bool serve_to_the_end(const char* finished, const char* answered) {
     world_.winding_down = true;
+    if (!go_until("the restart was carried out", [&] { return !world_.restarts->is_ordered(); }))
+      return false;
     if (!go_until(finished, [&] { return clients_finished(); })) return false;
     world_.clients[0]->inquire();
     if (!go_until(answered, [&] { return clients_finished(); })) return false;
@@ -104,6 +108,7 @@ class Director {
       }
       world_.pair_rule->advance();
       world_.faults->advance();
+      world_.restarts->advance();
       world_.overload->advance();
       world_.sickness->advance();
       check_stalls();
@@ -250,7 +255,8 @@ class Director {
     replica::Status status = world_.oracle->primary()->status();
     world_.count("checkpoints by the last primary", status.checkpoints);
     world_.count("miscompares at the last primary", status.miscompares);
-    if (world_.some_writer_has_hung) return;  // then the pair had to part
+    if (world_.some_writer_has_hung || world_.scenario.restarts)
+      return;  // then the pair had to part
     world_.require(!calm() || world_.oracle->record().epoch == 1 + world_.oracle->switchovers(),
                    "calm: the pair came apart for no reason");
     if (!world_.scenario.must_agree()) return;
@@ -302,6 +308,7 @@ World::World(uint64_t seed, Script given, bool with_trace, Coverage& counts)
   overload = std::make_unique<Overload>(*this);
   pair_rule = std::make_unique<PairRule>(*this);
   replays = std::make_unique<Replays>(*this);
+  restarts = std::make_unique<Restarts>(*this);
   sickness = std::make_unique<Sickness>(*this);
   issuer = std::make_unique<Issuer>(*this);
   collector = std::make_unique<Collector>(*this);

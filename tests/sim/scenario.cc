@@ -137,6 +137,8 @@ void Scenario::pin_the_rest(Script& script) {
                       .longest_rest = 300ms};
   }
   deploys = script.choose("deploys", false) && !strain && !ailment;
+  restarts = script.choose("restarts", false) && settings.stores && !strain && !ailment;
+  if (restarts) dialling_ports = 0;  // a new server would name its dials as the last one did
   if (!strain) return;
   script.pin("asks_every", asks_every);
   script.pin("network_load", network_load);

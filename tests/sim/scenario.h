@@ -125,6 +125,7 @@ struct Scenario {
   bool macs_change = false;
   bool deploys = false;    // only if a script asks for them
   bool datagrams = false;  // likewise: see Collector
+  bool restarts = false;   // likewise, and only with storage: see Restarts
   bool hostile = false;    // spoofed packets, and SYNs that turn up again much later
   uint32_t wrap_percent;   // of initial sequence numbers that lie just below 2^32
 

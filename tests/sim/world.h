@@ -33,6 +33,7 @@ class Oracle;
 class Overload;
 class PairRule;
 class Replays;
+class Restarts;
 class Sickness;
 
 struct World {
@@ -115,6 +116,7 @@ struct World {
   std::unique_ptr<Overload> overload;
   std::unique_ptr<PairRule> pair_rule;
   std::unique_ptr<Replays> replays;
+  std::unique_ptr<Restarts> restarts;
   std::unique_ptr<Sickness> sickness;
   std::unique_ptr<Issuer> issuer;
   std::unique_ptr<Collector> collector;
