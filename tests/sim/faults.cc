@@ -364,7 +364,7 @@ void Faults::inflict(Kind kind, Host& victim, Duration length, bool for_all) {
     case Kind::kBlackout:
       return black_out(victim, length);
     case Kind::kUpgrade:
-      return upgrade(victim, length);
+      return heal_after({}, [=, this, &victim] { upgrade(victim, length); });
     case Kind::kCutArbiter: {
       for (size_t other = 0; other < kMaxMachines; ++other) {
         if (for_all || other == index) raise_for(world_.arbiter_cuts.at(other), length);
@@ -468,7 +468,7 @@ void Faults::upgrade(Host& victim, Duration length) {
   const Oracle& oracle = *world_.oracle;
   const bool is_plain = oracle.is_protected() && oracle.primary()->status().keeper.empty() &&
                         std::ranges::none_of(oracle.record().seats, &replica::Seat::keeps) &&
-                        unhealed_ == 0;
+                        unhealed_ == 1;
   if (!is_plain) return;
   world_.count("upgrades from a record without seats");
   replica::Record record = oracle.record();

@@ -15,7 +15,7 @@ void Host::revert() {
   if (!running() || !word) return;
   world_.oracle->holders().before_loss(*this);
   process_->reverted_life = word->own.life;
-  process_->is_reverted = is_in(world_.oracle->record());
+  process_->is_reverted = true;
   reset_link();
 }
 
@@ -25,7 +25,9 @@ void Host::send_to_seat(const std::string& address, Bytes message) {
   last_word_.assign(message.begin(), message.end());
   if (process_->reverted_life != 0) {
     replica::Word word = last_word().value();
-    if (word.own.life == process_->reverted_life) word.own.round += kForgottenRounds;
+    const bool has_found_out = word.own.life != process_->reverted_life;
+    if (!has_found_out) word.own.round += kForgottenRounds;
+    process_->is_reverted = !has_found_out || (process_->is_reverted && process_->is_replica);
     last_word_ = encode_word(word);
   }
   Host& other = *world_.hosts.at(address.at(0) - 'a');

@@ -207,6 +207,7 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
     timeouts_.at(host->index())[demoted_timeout_] = world_.now();
     if (backup() != nullptr) granted_at_.at(host->index()).at(backup()->index()) = demoted_at_;
   }
+  if (primary_changed && !restores && primary() != nullptr) check_has_all(*primary());
   // A standby knows that it has a place, if it knew so before or was the primary.
   backup_knows_its_place_ = exchanged || (backup_knows_its_place_ && is_same_pair && !restores) ||
                             (record.standby && (backup_knows_its_place_ || primary_changed));
@@ -216,6 +217,17 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
                    host->name());
     world_.require(!named || !host->is_unchecked(),
                    "twin: the record names {}, which has not checked its files", host->name());
+  }
+}
+
+// The ledger would show most such losses too, but only at the end, and none of a mere ACK.
+void Oracle::check_has_all(const Host& winner) {
+  for (const auto& [incarnation, stream] : streams_) {
+    if (!stream.furthest || stream.predates_revival || stream.server != winner.server()) continue;
+    if (const char* part =
+            part_missing_from(*winner.state(), incarnation, stream, *stream.furthest))
+      world_.require(false, "P7: {} won epoch {} without {} that port {} was sent", winner.name(),
+                     record_.epoch, part, stream.tuple.client_port);
   }
 }
 
@@ -466,6 +478,7 @@ void Oracle::check_segment(const Host& sender, const wire::Segment& segment) {
   if (sender.follows_in(record_.epoch) && !sender.sends_late())
     check_question(incarnation, stream, segment);
   check_same_as_before(stream, segment);
+  note_furthest(stream, segment);
   const bool is_current = sender.is(record_.primary) || sender.follows_in(record_.epoch);
   if (is_current && !sender.sends_late())
     check_window_is_kept(stream, segment, window_shifts_[incarnation]);
@@ -502,6 +515,20 @@ void Oracle::check_question(wire::Incarnation incarnation, const Stream& stream,
   world_.count("questions to idle clients");
   world_.require(segment.ack.distance_from(live->tcp.peer_initial) != live->tcp.received,
                  "P3: a forgetful NAT would have reset port {}", stream.tuple.client_port);
+}
+
+void Oracle::note_furthest(Stream& stream, const wire::Segment& segment) {
+  if (!segment.has(wire::kAck) || segment.has(wire::kRst)) return;
+  const auto raise = [](wire::Sequence& number, wire::Sequence to) {
+    if (to.distance_from(number) < kLongestStreamBytes) number = to;
+  };
+  if (!stream.furthest) {
+    stream.furthest.emplace().flags = wire::kAck;
+    stream.furthest->sequence = stream.initial;
+    stream.furthest->ack = segment.ack;
+  }
+  raise(stream.furthest->sequence, segment.sequence + segment.payload.size());
+  raise(stream.furthest->ack, segment.ack);
 }
 
 void Oracle::check_same_as_before(Stream& stream, const wire::Segment& segment) {

@@ -118,8 +118,9 @@ class Oracle {
     uint32_t acknowledged = 0;                  // these two count from that
     uint32_t offered = 0;
     uint32_t timestamp = 0;
-    Term term = kNoTerm;       // the latest, when it was first on the wire
-    bool was_aborted = false;  // a RST that answers a stray segment doesn't count
+    std::optional<wire::Segment> furthest;  // a bare ACK with the highest numbers that have left
+    Term term = kNoTerm;                    // the latest, when it was first on the wire
+    bool was_aborted = false;               // a RST that answers a stray segment doesn't count
     bool lost_frames = false;
     bool may_have_gaps = false;
     bool predates_revival = false;
@@ -134,6 +135,8 @@ class Oracle {
   void check_numbers_rise(wire::Incarnation dialled, const Stream& stream);
   void check_question(wire::Incarnation incarnation, const Stream& stream,
                       const wire::Segment& segment);
+  void check_has_all(const Host& winner);
+  static void note_furthest(Stream& stream, const wire::Segment& segment);
   void undo_epoch();
   void check_reason(const replica::Record& record);
   void check_timeout(Duration timeout);

@@ -143,6 +143,7 @@ void ArbiterSession::judge(const std::optional<Record>& found, const ArbiterRepl
                                 (found->lineage != record_.lineage && !found->replaces(record_) &&
                                  names_other_life(*found, self_))));
   if (is_behind) shown_at_ = std::max(shown_at_, asked.at);
+  answered_at_ = std::max(answered_at_, asked.at);
   distrust(is_behind ? Trust::kBehind : Trust::kForeign);
 }
 
