@@ -152,6 +152,10 @@ void Arbiter::judge_new_epoch(const Host& host, const Record& next) {
                  next.epoch);
 }
 
+bool Arbiter::has_latest_record() const {
+  return cluster_.states.back().text == encode_record(latest_);
+}
+
 // The worst is the last moment of the record before this one.
 Arbiter::State Arbiter::choose_snapshot() {
   const std::vector<State>& states = cluster_.states;

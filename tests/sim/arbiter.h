@@ -28,6 +28,7 @@ class Arbiter {
   void restore_snapshot();
   // For `length`, `host` has an arbiter to itself: an empty one, or one from a snapshot.
   void split(const Host& host, Duration length);
+  bool has_latest_record() const;
   bool is_empty() const { return !cluster_.states.back().text; }
 
   static constexpr Duration kRestoringTakes = 1100ms;

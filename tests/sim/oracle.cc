@@ -94,6 +94,8 @@ bool Oracle::can_recover() const {
   const auto lives = [](const Host* host) {
     return host != nullptr && !host->is_spare() && !host->is_reverted();
   };
+  // Only seats can put a record back.
+  if (record_.seats.empty() && !world_.arbiter->has_latest_record()) return false;
   return lives(primary()) || (has_majority() && (lives(backup()) || has_begun()));
 }
 
@@ -197,6 +199,7 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
   const bool primary_changed = record.primary != record_.primary;
   if (primary_changed && !exchanged) primary_since_epoch_ = record.epoch;
   switchovers_ += exchanged ? 1 : 0;
+  has_parted_ |= record_.epoch != 0 && record.epoch != record_.epoch && !exchanged;
   if (primary_changed) holds_.excuse();
   was_seated_ &= record.seats.size() == replica::kSeats;
   if (record_.backup && !record.backup && !recovers) check_reason(record);

@@ -84,6 +84,8 @@ class Oracle {
   // Whether a client has been sent a segment under a record of a later epoch.
   bool has_released_after(uint64_t epoch) const { return last_epoch_released_in_ > epoch; }
   uint64_t switchovers() const { return switchovers_; }
+  // An epoch has begun that was neither the first nor a switchover's.
+  bool has_parted() const { return has_parted_; }
 
   // Both guests show the time of day of the primary's machine.
   bool time_of_day_is_right() const;
@@ -161,6 +163,7 @@ class Oracle {
   bool was_seated_ = false;  // all three, since the founding or the last revival
   std::vector<LedgerEntry> last_ledger_;
   uint64_t switchovers_ = 0;
+  bool has_parted_ = false;
   uint64_t revived_in_epoch_ = 0;
   Duration queued_stamps_{};
   Duration greatest_lead_{};    // of any stamp over the slowest clock

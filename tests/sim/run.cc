@@ -257,7 +257,7 @@ class Director {
     world_.count("miscompares at the last primary", status.miscompares);
     if (world_.some_writer_has_hung || world_.scenario.restarts)
       return;  // then the pair had to part
-    world_.require(!calm() || world_.oracle->record().epoch == 1 + world_.oracle->switchovers(),
+    world_.require(!calm() || !world_.oracle->has_parted(),
                    "calm: the pair came apart for no reason");
     if (!world_.scenario.must_agree()) return;
     world_.count("runs in which the twins had to agree throughout");

@@ -59,15 +59,17 @@ void ArbiterSession::follow_seats() {
       overrules_ = false;
     }
   }
-  if (record_.primary == self_ && trust() == Trust::kSound) keep_seats();
+  if (record_.primary == self_ && trust() != Trust::kForeign) keep_seats();
 }
 
 // A claim that has no vote may be waiting for just that seat, and its role will make it again.
 void ArbiterSession::keep_seats() {
   const bool is_free = !swapping() || (seats_.claim() == Seats::Claim::kAsking && !is_writing());
-  if (!is_free || clocks_.now > vouched_at_ + kElectionTakes) return;
+  // No seat backs a spoilt epoch, so only a new one can replace an arbiter's record that is behind.
+  const bool is_sound = trust() == Trust::kSound;
+  if (!is_free || clocks_.now > (is_sound ? vouched_at_ : shown_at_) + kElectionTakes) return;
   const bool has_second = std::ranges::any_of(seats_.others(), &OtherSeat::counts);
-  if (seats_.wanted_seats() || (record_.serves_alone && has_second)) {
+  if (is_sound && (seats_.wanted_seats() || (record_.serves_alone && has_second))) {
     Record next = record_;
     ++next.revision;
     next.seats = seats_.wanted_seats().value_or(record_.seats);
