@@ -90,6 +90,7 @@ void Disk::note_synced(const store::Position& position) {
   contents_.synced_at = position;
   later.erase(later.begin(), synced.base());
   is_intact_ = true;
+  world_.trace("{} has synced {}", host_.name(), text_of(position));
   if (world_.random.percent(kAuditedPercent)) audit();
   copy_now_and_then();
 }
@@ -137,6 +138,8 @@ void Disk::roll_back() {
   lose_power();
   is_intact_ = false;
   set_trouble(0, false);
+  world_.trace("{} is back at {}, and keeps {}", host_.name(), text_of(contents_.synced_at),
+               text_of(contents_.kept.holding.last()));
   world_.count("disks that were put back to an older copy");
 }
 

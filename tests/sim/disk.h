@@ -13,6 +13,10 @@
 
 namespace abreast::sim {
 
+inline std::string text_of(const store::Position& commit) {
+  return fmt::format("{}.{}.{}", commit.restoration, commit.epoch, commit.batch);
+}
+
 // What a machine has as a keeper: see Keeping. Without storage it is the process's.
 struct KeptFiles {
   store::MemoryDisk promise;

@@ -466,9 +466,9 @@ void Faults::black_out(Host& victim, Duration length) {
 // The pair was stopped under a release that had no seats and no keepers. Both its disks have all.
 void Faults::upgrade(Host& victim, Duration length) {
   const Oracle& oracle = *world_.oracle;
-  const bool is_plain = oracle.is_protected() && oracle.primary()->status().keeper.empty() &&
-                        std::ranges::none_of(oracle.record().seats, &replica::Seat::keeps) &&
-                        unhealed_ == 1;
+  const bool is_plain =
+      oracle.has_begun() && oracle.is_protected() && oracle.primary()->status().keeper.empty() &&
+      std::ranges::none_of(oracle.record().seats, &replica::Seat::keeps) && unhealed_ == 1;
   if (!is_plain) return;
   world_.count("upgrades from a record without seats");
   replica::Record record = oracle.record();

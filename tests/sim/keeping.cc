@@ -165,6 +165,9 @@ void Keeping::take_truth() {
                    host_.name());
     kept.image = kept.sent[kept.holding.last()];
     world_.count("commits that a keeper synced");
+    world_.trace("{} keeps {} from {}, through {}", host_.name(),
+                 kept.holding.is_whole ? "a whole log" : "a tail", text_of(kept.holding.anchor()),
+                 text_of(kept.holding.last()));
     if (kept.image && world_.random.percent(kAuditedPercent)) audit();
   }
   if (has_changed) host_.disk().copy_now_and_then();

@@ -158,7 +158,8 @@ bool Primary::makes_commits() const {
   // Solo mode takes only the one that a failed restart goes back to.
   const bool is_for_trial = deploy_.stage == Deploy::Stage::kCutting || deploy_.holds_guest();
   return (replica_.settings.mode != Mode::kSolo || is_for_trial) && started() &&
-         !keeps_way_back() && replica_.has_room_for_shadow && replica_.clocks.now >= may_save_at_ &&
+         !keeps_way_back() && !session_.has_gone_back() && replica_.has_room_for_shadow &&
+         replica_.clocks.now >= may_save_at_ &&
          (has_listened_ || has_dialled_ || !replica_.outflow.gate().empty() ||
           last_cut_.batch != 0);
 }
