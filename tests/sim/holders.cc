@@ -1,16 +1,20 @@
 #include "sim/holders.h"
 
+#include "protocol/membership/history.h"
 #include "sim/host.h"
 #include "sim/oracle.h"
 
 namespace abreast::sim {
 
-// Without storage a guest counts only if the record lets it claim the service.
+// Without storage a guest counts only if the record lets it claim the service, or did until an
+// operator gave it up.
 std::vector<const GuestMemory*> Holders::wholes_of(const Host& host) const {
+  const replica::Record& record = world_.oracle->record();
   std::vector<const GuestMemory*> images;
   if (world_.scenario.settings.stores) {
     images = {host.disk().synced_image(), host.disk().log().image_after(host.disk().synced_at())};
-  } else if (host.is_in(world_.oracle->record())) {
+  } else if (host.is_in(record) || (record.reason == replica::kRevivedReason && host.running() &&
+                                    host.follows() && !host.follows_in(record.epoch))) {
     images = {host.believed_state()};
   }
   if (host.kept_holding().is_whole) images.push_back(host.kept_image());

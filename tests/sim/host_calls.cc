@@ -13,6 +13,8 @@ constexpr Duration kRestartAfterFailing = 200ms;
 
 void Host::start_guest() {
   world_.oracle->before_discarding_state(*this);
+  // Until it heard of the kill it took checkpoints, and the primary may yet send what it released.
+  if (process_->guest_killed && !settings_.stores) world_.oracle->holders().before_loss(*this);
   replace_guest();
   // A replica draws its incarnation just before it starts a guest.
   process_->incarnation = last_random_;

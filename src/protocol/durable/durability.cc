@@ -21,6 +21,14 @@ std::optional<DiskHealth> Durability::absence_of(const Saved& saved) {
   return saved.state;
 }
 
+// An anchor that a keeper's whole log has pinned is of no use to a disk that has yet to reach it,
+// and that log may have been lost since.
+std::optional<DiskHealth> Durability::partners_absence() const {
+  if (!partners_) return std::nullopt;
+  const bool lacks_anchor = partners_->state == DiskHealth::kLate && partners_->position < anchor_;
+  return lacks_anchor ? DiskHealth::kCatchingUp : absence_of(*partners_);
+}
+
 uint64_t Durability::held_by(const Saved& saved, uint64_t by_guest) const {
   if (saved.state == DiskHealth::kNone) return by_guest;
   return saved.position.epoch == term_.epoch ? saved.position.batch : 0;

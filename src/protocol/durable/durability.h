@@ -77,9 +77,7 @@ class Durability {
   Duration wait() const { return clocks_.awake - moved_at_; }
   // Of a disk of the pair's that holds nothing just now, or should be replaced.
   std::optional<DiskHealth> own_absence() const { return absence_of(disk_.saved()); }
-  std::optional<DiskHealth> partners_absence() const {
-    return partners_ ? absence_of(*partners_) : std::nullopt;
-  }
+  std::optional<DiskHealth> partners_absence() const;
   // The service is stored, and a replica has no storage.
   bool is_half_stored() const { return is_half_stored_; }
   // Neither has, so each answer waits for a keeper's disk.
