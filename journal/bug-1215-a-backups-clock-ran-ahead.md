@@ -7,4 +7,4 @@ It could not pair, released nothing, and its standby took the service back with 
 
 **Cause,** from reading. Simulated clocks differ by up to 4%. A backup's estimate runs on its own clock through a silence, and falls back by only a sixteenth of the time that passes.
 
-**Open.** The seed is expected to fail only if it passes when the stamps of a primary that has a standby set no mark: [the patch](../tests/planted/lenient_interim_clock.patch). Its writer is also the one who traced the seed, and nobody else has checked it.
+**Open, and no longer excused.** A patch once let such a seed pass, since a primary that had a standby released nothing. With keepers it does, so the patch has gone. The estimate can still run ahead.
