@@ -12,6 +12,9 @@ While the endpoints are unchanged it doesn't log in with the old one at all, sin
 
 **Cost.** A new user that is added to etcd only after the file names it is taken up as much as a minute later.
 
+**It could last for good.** With a keeper's four seats beside four pairs, on four cores that lost a third of their time, no login was answered within its 1.3 s for over a minute. etcd hashes on for a client
+that has given up, and each client came back at once. So [a client](../src/io/etcd/etcd.cc) whose logins have run out twice now has only one under way, and doubles its patience each time, to 16 s.
+
 **Open.** The second step still makes every process log in again, since etcd voids their tokens. On one crowded machine, the same fleet now kept its protection through the first step, and lost it for about 4 s after the second. Pacing the refused logins was tried, and shortened nothing.
 
 **Test.** `test_a_password_that_was_refused_is_not_tried_again_and_again` in [test_upkeep.py](../tests/system/test_upkeep.py). The open part's, after it, is expected to fail.

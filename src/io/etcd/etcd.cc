@@ -397,16 +397,30 @@ bool Etcd::may_log_in(CallPosition call) const {
   return call->request.kind != Request::Kind::kRecall || failing_since_ == Time::max();
 }
 
+// etcd goes on hashing for a client that has given up, so clients that all try again at a steady
+// pace can keep it too busy to answer any. Once two have run out, only one waits, for longer.
 void Etcd::log_in(CallPosition call) {
-  http_.start(
-      {call->member->url + login_->path, {kNeedsLeader}, login_->body, timeout_ + kLoginAllowance},
-      [this, call](const HttpClient::Response& response) {
-        std::optional<std::string> token = token_in(response);
-        if (!token) return fail(call, response);
-        token_ = std::move(token);
-        call->logged_in = true;
-        ask(call);
-      });
+  constexpr int kMostDoublings = 4;
+  if (logins_run_out_ > 1 && logins_in_flight_ > 0) {
+    finished_.emplace_back(call->id, Reply{.error = "etcd is slow to check the password"});
+    calls_.erase(call);
+    return;
+  }
+  const int doublings = std::clamp(logins_run_out_ - 1, 0, kMostDoublings);
+  const Duration allowed = timeout_ + kLoginAllowance * (1 << doublings);
+  ++logins_in_flight_;
+  http_.start({call->member->url + login_->path, {kNeedsLeader}, login_->body, allowed},
+              [this, call, nearly_over = Clock::now() + allowed - timeout_ / 2](
+                  const HttpClient::Response& response) {
+                --logins_in_flight_;
+                if (response.status != 0) logins_run_out_ = 0;
+                if (response.status == 0 && Clock::now() >= nearly_over) ++logins_run_out_;
+                std::optional<std::string> token = token_in(response);
+                if (!token) return fail(call, response);
+                token_ = std::move(token);
+                call->logged_in = true;
+                ask(call);
+              });
 }
 
 // A takeover needs several answers in a row, so it can't afford to lose those that are a little

@@ -121,6 +121,8 @@ class Etcd {
   const Duration timeout_;
   std::optional<GatewayCall> login_;
   std::optional<std::string> token_;  // empty if etcd has said that it wants no login
+  int logins_in_flight_ = 0;
+  int logins_run_out_ = 0;  // since the last that was answered
   std::atomic<bool> is_locked_out_ = false;
   std::string cluster_;
   Time slow_at_ = Time::min();        // when an answer last took over half of the timeout

@@ -487,6 +487,37 @@ TEST_F(Arbiter, UsesTlsAndCredentialsAndRenewsItsToken) {
   EXPECT_THAT(Etcd(settings, kPatient).execute(read()).error, HasSubstr("certificate"));
 }
 
+TEST_F(Arbiter, LoginsThatRunOutAreAwaitedForLongerAndOneAtATime) {
+  TemporaryFolder folder;
+  std::ofstream(folder.path() / "slow.py") << R"(
+import http.server, time
+class Member(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        time.sleep(1.5 * self.path.endswith("authenticate"))
+        self.wfile.write(b'HTTP/1.0 200 OK\r\n\r\n{"token": "t", "header": {"revision": "1"}}')
+http.server.ThreadingHTTPServer(("127.0.0.1", 2601), Member).serve_forever()
+)";
+  const pid_t member =
+      start_child(fmt::format("exec python3 {} 2>/dev/null", (folder.path() / "slow.py").string()));
+  config::Arbiter settings{.endpoints = {"http://127.0.0.1:2601"}};
+  Etcd anonymous(settings, kPatient);
+  await_answer(anonymous);
+  settings.user = "root";
+  std::ofstream(settings.password_file = folder.path() / "password") << "secret\n";
+  Etcd etcd(settings, 300ms);
+  for (int tries = 0; tries < 2; ++tries)
+    EXPECT_THAT(etcd.execute(read()).error, HasSubstr("timed out"));
+
+  etcd.start(1, read());
+  EXPECT_THAT(etcd.execute(read()).error, HasSubstr("slow to check the password"));
+  std::vector<Etcd::Finished> finished;
+  while (finished.empty()) finished = etcd.wait();
+  EXPECT_EQ(finished.front().second.error, "");
+  kill(member, SIGKILL);
+  waitpid(member, nullptr, 0);
+}
+
 TEST(EtcdMessages, AnythingButEtcdsOwnAnswerIsUnknown) {
   for (const char* body :
        {"", "{}", "[]", "<html>", R"({"header":{}})", R"({"header":{"revision":"1"},"kvs":[]})",
