@@ -28,6 +28,7 @@ Seats are still known by their first address, so the protocol has not changed.
 |---|---|---|
 | Which address? | A setting; the one that faces etcd | That one, unless it is set. `init` is told only the link's addresses, and a setting alone would leave every running service with the outage. |
 | When does a word take it? | Once the first has stalled; always | Always. A stall is known after 300 ms, and a seat counts as silent after 200. |
+| When does it count? | Always; only while no seat is heard by the first | The second. The first draft let a primary whose own port was dead win the vote and drop its sound backup. Nobody could join it, and its death then stalled clients for over 2 s. |
 | And a tail? | Both; once the first has stalled; by probes | An empty message goes each 50 ms, and a path is left after 120 ms without an ACK. So that is known before the vote ends. Both would send each commit over etcd's network. |
 | What of the dead path's messages, when it returns? | Reset that line; number the messages | Numbers. A reset doesn't recall what a paused process has yet to read, and a late start of an old session could cut a keeper's log back. |
 

@@ -52,6 +52,13 @@ class DeadLinkNetwork(SystemTest):
             time.sleep(0.5)
             lab.kill("primary")
 
+    def test_a_primary_whose_own_port_is_dead_still_makes_way(self):
+        lab = self.start_lab(spares=1)
+        before = lab.wait_warm(30)
+        with Load(lab, connections=100, rate=1000, hw_share=0.01):
+            run_in(lab.layout, "switch", ["ip", "link", "set", "dev", port(before["primary"], LINK), "nomaster"])
+            self.assertEqual(lab.wait_new_epoch(before)["primary"], before["backup"])
+
 
 class SlowLink(SystemTest):
     def test_requests_share_its_packets(self):

@@ -145,6 +145,10 @@ void SeatLines::read_line(Line& line) {
     Reader reader(*message);
     const std::optional<Serial> serial = reader.take<Serial>();
     if (!serial) continue;  // a probe
+    if (line.path == SeatPath::kFirst) first_path_heard_at_ = now_;
+    if (line.path == SeatPath::kSecond && lane_ == Lane::kMessages &&
+        now_ < first_path_heard_at_ + kQuietAfter)
+      continue;
     Serial& last = heard_[line.seat.text()];
     if (serial->sender == last.sender && serial->number <= last.number) continue;
     last = *serial;
@@ -171,7 +175,15 @@ void SeatLines::look_after_lines() {
   // A process that doesn't listen yet, as a fleet's warm copy, has no address to be answered at.
   if (!wanted_.empty() && broker_.address().port == 0) return;
   for (Wanted& wanted : wanted_) {
-    if (!has_sound_line(wanted.seat, wanted.path) && !std::exchange(wanted.is_dialling, true))
+    // Only a line that is dialled here tells of this seat's second address.
+    const auto has_told = [&](const Line& line) {
+      return line.seat == wanted.seat && line.path == SeatPath::kFirst && line.was_dialled_here &&
+             !line.is_ending;
+    };
+    const bool must_tell = wanted.path == SeatPath::kFirst && has_second_address_ &&
+                           std::ranges::none_of(lines_, has_told);
+    if ((must_tell || !has_sound_line(wanted.seat, wanted.path)) &&
+        !std::exchange(wanted.is_dialling, true))
       broker_.dial_seat(lane_, wanted.path, wanted.address);
   }
 }

@@ -6,7 +6,9 @@
 // whether it has is told by the kernel, so a seat that is only busy keeps its lines.
 //
 // A seat that dials names its second address, if it has one, and is then called there too. A word
-// takes both paths. A tail stays on one while that is answered, and a new one takes the first.
+// takes both paths, but the second counts only while no seat is heard by the first: a machine whose
+// own port is dead is to lose the vote. A tail stays on one path while that is answered, and a new
+// one takes the first.
 #pragma once
 
 #include <functional>
@@ -84,6 +86,7 @@ class SeatLines {
   void watch(Line& line, int operation);
 
   LinkBroker& broker_;
+  const bool has_second_address_ = broker_.second_address().port != 0;
   const Lane lane_;
   const Listener listener_;
   const Descriptor epoll_;
@@ -93,6 +96,7 @@ class SeatLines {
   std::map<std::string, Serial> heard_;  // by seat, while that has a line
   uint64_t lines_ended_ = 0;
   Time now_{};  // as of the last flush()
+  Time first_path_heard_at_{};
   Time look_at_{};
   bool has_more_ = false;
 };

@@ -131,6 +131,7 @@ TEST_F(Seats, WordsAndTailsTakeTheSecondPathOnceTheFirstIsDead) {
   TailLines of_b(b_->broker);
   of_b.start([&](const std::string& from, const Buffer&) { arrived += from == a_.address.text(); });
   a_.lines.keep_dialled({b_->address});
+  tell(a_, *b_, "so b has a line before it would dial");
   b_->lines.keep_dialled({a_.address});
   of_a.keep_dialled({b_->address});
   of_b.keep_dialled({a_.address});
@@ -142,6 +143,7 @@ TEST_F(Seats, WordsAndTailsTakeTheSecondPathOnceTheFirstIsDead) {
   shell(
       "nft 'table ip dead { chain in { type filter hook input priority 0; "
       "ip saddr 127.0.0.1 ip daddr 127.0.0.1 drop; }; }'");
+  pass_time(200ms);
   a_.lines.send(b_->address, text_bytes("there"));
   b_->lines.send(a_.address, text_bytes("back"));
   until([&] { return !a_.heard.empty() && !b_->heard.empty(); });
