@@ -62,7 +62,7 @@ void seed_messages() {
   std::vector<replica::Body> bodies = sample_bodies();
   for (int64_t end : {INT64_MIN, INT64_MAX}) {
     bodies.insert(bodies.end(),
-                  {replica::Heartbeat{end, end, end, 0, replica::Health::kGuestStuck},
+                  {replica::Heartbeat{end, end, end, replica::Health::kGuestStuck},
                    replica::Cut{static_cast<uint64_t>(end), end}, replica::HeartbeatAck{end}});
   }
   for (const replica::Body& body : bodies) {
