@@ -3,7 +3,7 @@
 Found by: outside testing, by reading.
 
 **How it showed.** With authentication on, etcd 3.4.42 to 3.4.45, 3.5.28 to 3.5.31 and 3.6.0 to 3.6.11 are reported to answer `/v3/maintenance/status` only to the root role.
-That call told a replica how long Raft's log is, and so that [etcd had been restored from a snapshot](../src/io/etcd/etcd_log.h). The refusal was dropped, and the check was off, in silence.
+That call told a replica how long Raft's log is, and so that etcd had been restored from a snapshot. The refusal was dropped, and the check was off, in silence.
 Behind a proxy that refuses the call, a replica never learnt the log at all.
 
 **Options.**

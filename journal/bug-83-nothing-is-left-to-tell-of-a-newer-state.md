@@ -61,7 +61,7 @@ The argument needs the runs to be the same in everything. Where they differ a li
 | what differs | what is made of it |
 |---|---|
 | A version, or the replica's own tally, is lower than it has seen | It notices: [bug 108](bug-108-a-write-was-first-to-reach-a-restored-etcd.md). |
-| `etcdctl snapshot restore` has given the cluster another ID, or kept that and [begun the log again](../src/io/etcd/etcd_log.h) | A replica with a partner gives up its record. The term was tried first, but it is often the same as before. |
+| `etcdctl snapshot restore` has given the cluster another ID, or kept that and begun the log again | A replica with a partner gives up its record. The term was tried first, but it is often the same as before. |
 | A machine that it knows has lost its state, but has seen a later record | That machine tells the record, which it [keeps on its disk](../src/daemon/loop/kept_record.h), and the stale replica stays silent. |
 | Such a machine is a fleet's, and has left that service | It answers no questions then. So its agent posts the kept record as a notice, at its first write to an etcd that shows an earlier one. A tester showed the need, and that a replica which had been a warm copy kept no record. At first the notice stayed, and kept a pair that had been revived meanwhile from its next takeover. It is now taken back within seconds if the earlier record stays in use, unless that machine dies in just those seconds. A replica that has read it meanwhile, after a gap, stays silent. |
 | The newer replica took the address, and the stale one heard the announcement on the clients' network | If that came a second or more into its gap, no lease of its own explains it. With a partner it stays silent. Without one it restores a lost record only by `--revive`. |

@@ -81,7 +81,6 @@ void create(const Target& target, const Options& options) {
     refuse_if_busy(config);
   }
   if (!options.discard_state) daemon::refuse_if_recorded(config);
-  daemon::refuse_if_arbiter_hides(config);
   // Only the record that the census has judged may be replaced.
   const std::optional<std::string> old =
       daemon::insist(config, {.key = daemon::record_key(config)}).value;

@@ -113,7 +113,6 @@ void confirm(const config::Config& config, const store::Mark& mark) {
 // It begins a history of its own, so no disk or replica of the old one can seem later.
 void restore_from(store::ArchiveReader& archive, const config::Config& config, bool confirmed) {
   replica::ServiceDescription service = service_in(archive.description());
-  daemon::refuse_if_arbiter_hides(config);
   name_the_silent(refuse_if_state_lives(config));
   refuse_if_unlike(config, service, keep_files(service, archive.attachments()));
   if (!confirmed) confirm(config, archive.mark());

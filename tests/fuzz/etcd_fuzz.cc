@@ -13,9 +13,6 @@ void abreast::fuzz(Bytes input) {
     io::encode_request({"key", Kind::kSwap, reply.value.value_or(""), reply.version});
   }
   io::decode_token(body);
-  io::decode_roll(body);
-  for (auto source : {io::ProgressSource::kStatus, io::ProgressSource::kMetrics})
-    io::decode_progress(source, body);
   ABREAST_CHECK(std::ranges::all_of(io::decode_error(body),
                                     [](char letter) { return letter >= ' ' && letter <= '~'; }));
 }

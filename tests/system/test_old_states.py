@@ -245,7 +245,7 @@ class Members(CounterTest):
 
 
 class HiddenMembers(CounterTest):
-    def test_are_refused_by_create_and_bar_no_prompt_takeover(self):
+    def test_bar_no_takeover(self):
         lab = self.start_lab(
             guest=["/usr/bin/python3", "-c", COUNTER],
             set=f'arbiter.endpoints=["{arbiter.client_url("etcd1", False)}"]',
@@ -256,7 +256,7 @@ class HiddenMembers(CounterTest):
             for member in ("etcd2", "etcd3"):
                 route = ["ip", "route", "add", "prohibit", str(address(member, ARBITER))]
                 self.assert_succeeds(lab.run_on(machine, route))
-        self.assert_refused(lab.abreast("a", *AFRESH), "hides some of etcd's members")
+        self.assert_refused(lab.abreast("a", *AFRESH), "is not lost")
         lab.kill("backup")
         lab.restart()
         wait_steady(lab)

@@ -98,13 +98,6 @@ void refuse_if_recorded(const config::Config& config) {
   if (read_record(config).version > 0) throw already_recorded(config);
 }
 
-void refuse_if_arbiter_hides(const config::Config& config) {
-  io::Etcd etcd(config.arbiter, config.arbiter.timeout);
-  insist(etcd, {.key = record_key(config)}, kWaitForArbiter);
-  etcd.survey();
-  if (!etcd.shortcoming().empty()) throw Error(std::string(etcd.shortcoming()));
-}
-
 // Conditional, so that a late copy of this request can't undo what has happened since.
 void replace_record(const config::Config& config, const std::optional<std::string>& old,
                     const replica::Record& record) {

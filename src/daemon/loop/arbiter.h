@@ -40,8 +40,6 @@ StoredRecord read_record(const config::Config& config, Duration patience = kWait
 void wait_for_arbiter(const config::Config& config);
 
 void refuse_if_recorded(const config::Config& config);
-// Throws Error with Etcd::shortcoming(), if there is one.
-void refuse_if_arbiter_hides(const config::Config& config);
 class RecordChanged : public Error {
  public:
   using Error::Error;

@@ -99,8 +99,6 @@ std::optional<std::pair<uint64_t, io::EtcdReply>> SeatEnvironment::take_arbiters
 std::vector<std::string> SeatEnvironment::advice(const replica::Node& node) const {
   std::vector<std::string> advice = upkeep_.advice();
   if (!node.arbiter_trouble().empty()) advice.push_back(node.arbiter_trouble());
-  if (const std::string_view hidden = etcd_.shortcoming(); !hidden.empty())
-    advice.emplace_back(hidden);
   // A keeper may have no route to the replicas, and waits to be called.
   if (config_.is_keeper()) return advice;
   for (const config::SocketAddress& seat : seats_) {

@@ -9,7 +9,6 @@
 
 #include "base/time.h"
 #include "config/config.h"
-#include "io/etcd/etcd_log.h"
 #include "io/etcd/etcd_messages.h"
 #include "io/etcd/http_client.h"
 
@@ -21,10 +20,6 @@ namespace abreast::io {
 //
 // Only one cluster is believed: the last to which most of the endpoints were found to belong, or
 // until then the first to answer. What any other says is an unknown outcome.
-//
-// Recalls and inspections are for each member. So if the endpoints don't name them all, as behind a
-// load balancer, those go to the addresses that the members advertise. That begins after an
-// inspection, and only if those addresses work from here. If they don't, shortcoming() says so.
 class Etcd {
  public:
   using Request = EtcdRequest;
@@ -48,8 +43,6 @@ class Etcd {
   std::vector<Reply> recall_everywhere(const std::string& key);
   // Asks as many members as it takes to learn which cluster is to be believed.
   void identify_cluster(const std::string& key);
-  // After a request that was answered: asks all that shortcoming() needs.
-  void survey();
 
   // Several requests at a time, in no order. wait() gives those that have finished, and may give
   // none if interrupt() was called.
@@ -60,8 +53,6 @@ class Etcd {
   // For any thread: the last request was turned away, for whatever reason. One that merely timed
   // out doesn't count, since further logins would only add to etcd's load.
   bool is_locked_out() const { return is_locked_out_; }
-  // For any thread: a sentence on what etcd has been found to hide from a replica, or nothing.
-  std::string_view shortcoming() const;
 
  private:
   struct Member {
@@ -70,41 +61,15 @@ class Etcd {
     std::string cluster;           // as it last said
   };
 
-  // It runs beside a write, so that a takeover waits for no further round trip.
-  struct LogCheck {
-    bool is_over = false;
-    bool was_answered = false;
-    std::function<void()> then;
-  };
-
   struct Call {
     uint64_t id = 0;
     Request request;
     std::shared_ptr<Member> member;  // which may leave the list meanwhile
     Time started_at;
     bool logged_in = false;  // for this very call
-    std::shared_ptr<LogCheck> check;
   };
   using CallPosition = std::list<Call>::iterator;
 
-  using Members = std::vector<std::shared_ptr<Member>>;
-
-  const Members& voters() const { return advertised_.empty() ? members_ : advertised_; }
-  HttpClient::Post post_to(const std::string& url, const GatewayCall& call, Duration timeout) const;
-  void ask_progress(const std::string& url, const std::function<void(bool)>& done,
-                    bool may_retry = true);
-  void turn_from(ProgressSource source);
-  bool is_of_cluster(const EtcdProgress& progress) const;
-  void check_log(Call& call);
-  void follow_log(const Call& call, Reply reply);
-  void call_roll(const std::string& url,
-                 const std::function<void(const std::optional<EtcdRoll>&)>& done);
-  void renew_roll();
-  bool can_follow(const EtcdRoll& roll) const;
-  void forget_roll();
-  void look_for_unnamed_members(const EtcdRoll& roll);
-  void inspect(CallPosition call);
-  void ping(CallPosition call);
   void await_names();
   void start_recalls(const std::string& key);
   std::shared_ptr<Member> choose_member();
@@ -127,17 +92,7 @@ class Etcd {
   std::string cluster_;
   Time slow_at_ = Time::min();        // when an answer last took over half of the timeout
   Time failing_since_ = Time::max();  // no member has answered since
-  Members members_;                   // the endpoints
-  Members advertised_;                // empty unless they stand in for those
-  std::optional<EtcdRoll> roll_;
-  bool roll_is_outdated_ = false;  // the endpoints have changed, and it stands until the next
-  Time roll_is_due_at_ = Time::min();
-  size_t roll_calls_ = 0;  // that are unanswered
-  std::atomic<bool> hides_members_ = false;
-  EtcdLog log_;
-  ProgressSource progress_source_ = ProgressSource::kStatus;
-  std::atomic<bool> hides_log_ = false;
-  Time progress_is_due_at_ = Time::min();
+  std::vector<std::shared_ptr<Member>> members_;  // the endpoints
   std::list<Call> calls_;
   std::vector<Finished> finished_;
   HttpClient http_;

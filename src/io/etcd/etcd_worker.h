@@ -29,7 +29,6 @@ class EtcdWorker {
   // For any thread.
   void take_up(EtcdAccess access);
   bool is_locked_out() const { return etcd_.is_locked_out(); }
-  std::string_view shortcoming() const { return etcd_.shortcoming(); }
 
   // Costs one atomic load when there is nothing.
   std::optional<std::pair<uint64_t, EtcdReply>> poll() { return replies_.take(); }

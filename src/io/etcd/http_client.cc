@@ -143,14 +143,11 @@ void HttpClient::start(const Post& post, Callback done) {
   curl_easy_setopt(easy, CURLOPT_URL, post.url.c_str());
   curl_easy_setopt(easy, CURLOPT_HTTPHEADER, transfer->headers);
   curl_easy_setopt(easy, CURLOPT_COPYPOSTFIELDS, post.body.c_str());
-  if (post.wants_compression) curl_easy_setopt(easy, CURLOPT_ACCEPT_ENCODING, "gzip");
   curl_easy_setopt(easy, CURLOPT_ERRORBUFFER, transfer->detail);
   curl_easy_setopt(easy, CURLOPT_WRITEFUNCTION, keep_body);
   curl_easy_setopt(easy, CURLOPT_WRITEDATA, &transfer->response.body);
-  if (!post.may_repeat) {
-    curl_easy_setopt(easy, CURLOPT_PREREQDATA, &transfer->already_sent);
-    ABREAST_CHECK(curl_easy_setopt(easy, CURLOPT_PREREQFUNCTION, allow_only_once) == CURLE_OK);
-  }
+  curl_easy_setopt(easy, CURLOPT_PREREQDATA, &transfer->already_sent);
+  ABREAST_CHECK(curl_easy_setopt(easy, CURLOPT_PREREQFUNCTION, allow_only_once) == CURLE_OK);
   transfer->host = host_in(post.url);
   transfer->connects_by = Clock::now() + std::min(connect_timeout_, post.timeout);
   transfer->ends_by = Clock::now() + post.timeout;

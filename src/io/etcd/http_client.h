@@ -14,7 +14,7 @@
 
 namespace abreast::io {
 
-// Uses no proxy, follows no redirect and sends nothing twice unasked. For one thread, except
+// Uses no proxy, follows no redirect and sends nothing twice. For one thread, except
 // interrupt().
 class HttpClient {
  public:
@@ -23,8 +23,6 @@ class HttpClient {
     std::vector<std::string> headers;
     std::string body;
     Duration timeout{};
-    bool wants_compression = false;  // of the answer
-    bool may_repeat = false;         // if a kept-alive connection turns out to be dead
   };
 
   struct Response {

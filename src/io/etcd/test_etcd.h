@@ -49,19 +49,6 @@ class TestEtcd {
     process_ = 0;
   }
 
-  // For a cluster of one: from a snapshot of this moment, with the same IDs.
-  void restore_snapshot() {
-    const std::string command = fmt::format(
-        "cd {0} && export ETCDCTL_API=3 && exec >>log 2>&1 && "
-        "etcdctl --command-timeout 60s --endpoints {1} snapshot save saved && "
-        "etcdctl snapshot restore saved --data-dir restored --name 0 --initial-cluster 0={2} "
-        "--initial-advertise-peer-urls {2}",
-        folder_.path().string(), url_, "http://127.0.0.1:2500");
-    if (std::system(command.c_str()) != 0) throw Error("Cannot restore a snapshot.");
-    stop();
-    start("--data-dir restored");
-  }
-
   void pause() { signal_and_wait(SIGSTOP, WUNTRACED); }
   void resume() { signal_and_wait(SIGCONT, WCONTINUED); }
 
@@ -74,32 +61,6 @@ class TestEtcd {
   TemporaryFolder folder_;
   std::string url_;
   std::string command_;
-  pid_t process_ = 0;
-};
-
-// HAProxy before one member. It refuses some paths, in the words with which etcd refuses a user.
-class TestProxy {
- public:
-  TestProxy(const TestEtcd& member, const std::string& refused_paths, int status = 403) {
-    const std::string file = folder_.path() / "haproxy.cfg";
-    std::ofstream(file) << fmt::format(
-        "global\n maxconn 100\n nbthread 1\nlisten etcd\n mode http\n bind 127.0.0.1:2600\n"
-        " timeout connect 60s\n timeout client 60s\n timeout server 60s\n"
-        " http-request return status {} content-type application/json"
-        " string '{{\"message\":\"etcdserver: permission denied\"}}' if {{ path {} }}\n"
-        " server member {}\n",
-        status, refused_paths, member.url().substr(member.url().rfind('/') + 1));
-    process_ = start_child("PATH=$PATH:/usr/sbin exec haproxy -db -f " + file);
-  }
-  ~TestProxy() {
-    kill(process_, SIGKILL);
-    waitpid(process_, nullptr, 0);
-  }
-
-  static std::string url() { return "http://127.0.0.1:2600"; }
-
- private:
-  TemporaryFolder folder_;
   pid_t process_ = 0;
 };
 
