@@ -62,10 +62,11 @@ spin_test(reaches_a_rebuild_after_a_switchover memory.pml breaks has_rebuilt
 set(old_disk -DDISK_GOES_BACK -DNO_RESTARTS)
 set(old_etcd -DETCD_GOES_BACK -DNO_RESTARTS)
 set(old_keeper -DKEEPER_AND_ETCD_GO_BACK -DNO_RESTARTS -DEPOCHS=4 -DLAST=2)
+set(old_disk_and_etcd -DDISK_AND_ETCD_GO_BACK -DNO_RESTARTS)
 set(wiped_seat -DSEATINGS=1 -DNO_RESTARTS)
 set(fourth_machine -DSEATINGS=2 -DFOURTH_MACHINE -DNO_RESTARTS)
 spin_test(seats seats.pml holds)
-foreach(fault old_disk old_etcd old_keeper wiped_seat fourth_machine)
+foreach(fault old_disk old_etcd old_keeper old_disk_and_etcd wiped_seat fourth_machine)
   spin_test(seats_with_${fault} seats.pml holds ${${fault}})
 endforeach()
 
@@ -86,13 +87,18 @@ spin_catches(seats "${loses}|latest_speaks" "${old_disk}" RESTARTED_SEAT_VOTES R
   PROMISES_NOT_HEARD COLD_START_WITHOUT_A_SWAP RECORD_READ_AFTER_VOTE
   VOTE_HAS_NO_FLOOR HOLDER_NOT_RECORDED RECORDS_HOLDERS_IGNORED)
 spin_catches(seats "${loses}|latest_speaks" "${old_keeper}" RECORD_WRITTEN_BY_ONE)
+spin_catches(seats "${loses}|latest_speaks" "${old_disk_and_etcd}" ETCDS_VERSION_IGNORED)
+spin_catches(seats ${loses} -DDISK_GOES_BACK LAST_COMMIT_NOT_HEARD HEARD_BEFORE_ITS_DISK_IS_READ)
 spin_catches(seats latest_speaks "${old_etcd}" LEASE_FROM_ETCD_ALONE)
 spin_catches(seats two_sound_machines "${old_etcd}" ONLY_THE_RECORDS_MACHINES_CLAIM)
 spin_catches(seats ${loses} "${wiped_seat}" SEATED_WITHOUT_A_FLOOR)
-spin_catches(seats ${loses} "${fourth_machine}" SEATED_BY_ONE SEAT_KEEPS_ITS_ID)
+spin_catches(seats ${loses} "${fourth_machine}" SEATED_BY_ONE SEAT_KEEPS_ITS_ID
+  PREDECESSOR_STAYS PREDECESSORS_COMMITS_IGNORED PREDECESSORS_PROMISE_IGNORED)
+spin_catches(seats outlives_any_death "${fourth_machine}" PREDECESSOR_CANNOT_CONSENT)
 
 # What is not promised.
-spin_test(limit_snapshot_while_it_keeps seats.pml breaks ${loses} -DSNAPSHOT_WHILE_IT_KEEPS ${old_keeper})
+spin_test(limit_snapshot_of_the_last_moment seats.pml breaks "${loses}|latest_speaks"
+  -DSNAPSHOT_OF_THE_LAST_MOMENT ${old_disk_and_etcd})
 spin_test(limit_put_back_during_a_claim seats.pml breaks ${loses} -DPUT_BACK_DURING_A_CLAIM ${old_keeper})
 spin_test(limit_any_snapshot breaks ${safety} -DANY_SNAPSHOT ${rollback})
 spin_test(limit_careless_operator breaks ${safety} -DCARELESS_OPERATOR ${rollback})

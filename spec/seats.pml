@@ -41,6 +41,7 @@ byte record_epoch, record_holders;
 /* On each machine's disk. ids[N * m + k] is the id of k's seat as m knows it, or 0. */
 byte promised[N], held[N], held_with[N], ids[N * N];
 byte floor[N];               /* the latest commit that it has been told of, and doesn't hold */
+bool saw_later[N];           /* as a replica it has seen a write to etcd that the snapshot lacks */
 /* In its memory. */
 mtype = {twin, elected, leading};
 mtype stage[N];
@@ -56,6 +57,11 @@ bool has_voted[N];           /* since then, in the epoch of its promise */
 mtype = {taken, used};
 mtype snapshot;
 byte old_machine, old_promised, old_held, old_held_with, old_epoch, old_holders;
+bool etcd_is_old;            /* it has gone back to that, and no record has been written since */
+
+/* The last seating that etcd has taken, until the newcomer sits or another epoch begins. */
+bool is_seating, has_resigned;
+byte seated_by, seconded_by, predecessor, newcomer;
 
 hidden byte i, c;
 
@@ -66,10 +72,15 @@ hidden byte i, c;
 #define LATER_LOG(x, y) MAX(held[x], held[y])
 
 /* A seat that has restarted goes on without the third only if that can hold nothing newer. */
+#ifdef ETCDS_VERSION_IGNORED
+#define ETCD_AGREES(x, y) true
+#else
+#define ETCD_AGREES(x, y) !(etcd_is_old && (saw_later[x] || saw_later[y]))
+#endif
 #ifdef RECORDS_HOLDERS_IGNORED
 #define MAY_START_COLD(x, y) true
 #else
-#define MAY_START_COLD(x, y) ((record_holders & ~BOTH(x, y)) == 0)
+#define MAY_START_COLD(x, y) ((record_holders & ~BOTH(x, y)) == 0 && ETCD_AGREES(x, y))
 #endif
 #define IS_SURE(m) (unheard[m] == 0)
 
@@ -112,7 +123,8 @@ hidden byte i, c;
 #define history_does_not_fork(m) (ANSWERS_OF(guest[m]) == told)
 #define only_the_latest_speaks(m) (EPOCH_OF(guest[m]) == latest_epoch)
 #define COULD_SERVE(m, k) (CAN_RUN(m) && MAY_ELECT(m, k) && HAS_STATE(m, k) && MAY_SWAP(m))
-#define CAN_GO_ON(x, y) ((faulty & BOTH(x, y)) != 0 || COULD_SERVE(x, y) || COULD_SERVE(y, x))
+#define EITHER_COULD_SERVE(x, y) (COULD_SERVE(x, y) || COULD_SERVE(y, x))
+#define CAN_GO_ON(x, y) ((faulty & BOTH(x, y)) != 0 || EITHER_COULD_SERVE(x, y))
 #define ONE_AT_MOST(set) (((set) & ((set) - 1)) == 0)
 #define two_sound_machines_can_serve (!ONE_AT_MOST(faulty) || (CAN_GO_ON(0, 1) && CAN_GO_ON(0, 2) && CAN_GO_ON(1, 2)))
 
@@ -144,9 +156,12 @@ inline hold(k, m, holders) {
   promise(k, promised[m]); held[k] = guest[m]; held_with[k] = holders; unheard[k] = 0; floor[k] = 0; has_voted[k] = false
 }
 
+inline end_seating() { is_seating = false; has_resigned = false; seated_by = 0; seconded_by = 0; predecessor = 0; newcomer = 0 }
+
 inline write_record(m) {
+  if :: record_epoch != promised[m] -> end_seating() :: else fi;
   if
-  :: record_epoch != promised[m] || record_holders != partners[m] -> for (i : 0 .. N - 1) { has_read[i] = false }
+  :: record_epoch != promised[m] || record_holders != partners[m] -> etcd_is_old = false; for (i : 0 .. N - 1) { has_read[i] = false }
   :: else
   fi;
   record_epoch = promised[m]; record_holders = partners[m]
@@ -169,7 +184,7 @@ inline renew_lease(m) { assert(only_the_latest_speaks(m)) }
 
 inline put_back_disk() {
   promised[old_machine] = old_promised; held[old_machine] = old_held;
-  held_with[old_machine] = old_held_with; floor[old_machine] = 0; restart(old_machine)
+  held_with[old_machine] = old_held_with; floor[old_machine] = 0; saw_later[old_machine] = false; restart(old_machine)
 }
 
 inline forget_snapshot() {
@@ -179,22 +194,33 @@ inline forget_snapshot() {
 #define COPY_DISK(m) old_machine = m; old_promised = promised[m]; old_held = held[m]; old_held_with = held_with[m]
 #define COPY_RECORD old_epoch = record_epoch; old_holders = record_holders
 
-/* The limits, when the keeper and etcd go back together. */
-#ifdef SNAPSHOT_WHILE_IT_KEEPS
-#define MAY_TAKE_SNAPSHOT true
+/* The limits, when a disk and etcd go back together. */
+#ifdef SNAPSHOT_OF_THE_LAST_MOMENT
+#define HAS_OUTLIVED_IT(m) true
 #else
-#define MAY_TAKE_SNAPSHOT ((record_holders & BOTH(0, 1)) == BOTH(0, 1))
+#define HAS_OUTLIVED_IT(m) (m == old_machine || !(old_holders & BIT(m)) || saw_later[m])
 #endif
+#define SNAPSHOT_IS_OUTLIVED (HAS_OUTLIVED_IT(0) && HAS_OUTLIVED_IT(1) && HAS_OUTLIVED_IT(2))
 #ifdef PUT_BACK_DURING_A_CLAIM
 #define MAY_PUT_BACK true
 #else
-#define MAY_PUT_BACK (stage[0] != elected && stage[1] != elected)
+#define MAY_PUT_BACK (stage[0] != elected && stage[1] != elected && stage[2] != elected)
 #endif
 
+#define NOTES_ETCD(m) \
+  :: d_step { snapshot == taken && (stage[m] == twin || stage[m] == leading) && (old_holders & BIT(m)) -> saw_later[m] = true }
 #ifdef DISK_GOES_BACK
 #define SNAPSHOT_OF(m) :: d_step { snapshot == 0 -> snapshot = taken; COPY_DISK(m) }
 #else
+#ifdef DISK_AND_ETCD_GO_BACK
+#define SNAPSHOT_OF(m) :: d_step { snapshot == 0 -> snapshot = taken; COPY_DISK(m); COPY_RECORD } NOTES_ETCD(m)
+#else
+#ifdef KEEPER_AND_ETCD_GO_BACK
+#define SNAPSHOT_OF(m) NOTES_ETCD(m)
+#else
 #define SNAPSHOT_OF(m)
+#endif
+#endif
 #endif
 #ifdef NO_RESTARTS
 #define MAY_RESTART(m) false
@@ -232,6 +258,16 @@ inline forget_snapshot() {
 #else
 #define HEARD_PROMISE(k) promised[k]
 #endif
+#ifdef LAST_COMMIT_NOT_HEARD
+#define HEARD_COMMIT(k) (faulty & BIT(k) -> floor[k] : held[k])
+#else
+#define HEARD_COMMIT(k) held[k]
+#endif
+#ifdef HEARD_BEFORE_ITS_DISK_IS_READ
+#define HEARS_NOTHING(m, k) :: d_step { (unheard[m] & BIT(k)) && unheard[k] != 0 -> unheard[m] = unheard[m] & ~BIT(k) }
+#else
+#define HEARS_NOTHING(m, k)
+#endif
 #ifdef SEAT_KEEPS_ITS_ID
 #define NEW_ID 1
 #else
@@ -243,7 +279,8 @@ inline forget_snapshot() {
   /* A seat that has restarted hears another. */ \
   :: d_step { (unheard[m] & BIT(k)) && ARE_SEATED(m, k) -> \
        c = HEARD_PROMISE(k); promise(m, c); unheard[m] = unheard[m] & ~BIT(k); \
-       take_floor(m, held[k]) } \
+       c = HEARD_COMMIT(k); take_floor(m, c) } \
+  HEARS_NOTHING(m, k) \
   /* k votes for m's state, and m promises the epoch too. */ \
   :: d_step { CAN_RUN(m) && NEXT(m, k) <= EPOCHS && MAY_ELECT(m, k) && HAS_STATE(m, k) -> \
        i = NEXT(m, k); c = (GUEST_IS_CURRENT(m, k) -> guest[m] : LATER_LOG(m, k)); \
@@ -285,11 +322,53 @@ inline forget_snapshot() {
 #define SEATING(m, k, old, n) \
   :: d_step { LEADS(m) && !has_twin[m] && seatings < SEATINGS && KNOWS(m, k) && ids[N * m + old] != 0 && \
        (old == n || ids[N * m + n] == 0) -> \
-       seatings++; ids[N * m + old] = 0; ids[N * m + n] = NEW_ID } \
+       note_seating(m, k, old, n); seatings++; ids[N * m + old] = 0; ids[N * m + n] = NEW_ID } \
   :: d_step { LEADS(m) && KNOWS(m, k) && ids[N * m + n] != 0 && !ARE_SEATED(m, n) && HAS_CONSENTED(k, m, n) && \
        promised[n] <= promised[m] -> \
        step_down(n); guest[n] = 0; promised[n] = promised[m]; unheard[n] = 0; floor[n] = NEWCOMERS_FLOOR(m, k); \
-       for (i : 0 .. N - 1) { ids[N * n + i] = ids[N * m + i] } }
+       for (i : 0 .. N - 1) { ids[N * n + i] = ids[N * m + i] }; if :: n == newcomer -> end_seating() :: else fi }
+
+inline note_seating(m, k, old, n) {
+  end_seating();
+  if :: old != n && OWNS_RECORD(m) && KNOWS(m, old) -> is_seating = true; seated_by = m; seconded_by = k; predecessor = old; newcomer = n :: else fi
+}
+
+/* The predecessor's consent stands in for that of k, which is either of the other two. The newcomer is a twin. */
+#define HAS_READ_SEATING(k) (ids[N * (k) + newcomer] == ids[N * seated_by + newcomer] && ids[N * (k) + predecessor] == 0)
+#ifdef PREDECESSOR_CANNOT_CONSENT
+#define MAY_RESIGN false
+#else
+#define MAY_RESIGN (is_seating && !has_resigned)
+#endif
+#ifdef PREDECESSOR_STAYS
+#define RESIGN skip
+#else
+#define RESIGN ids[N * predecessor + predecessor] = 0; step_down(predecessor)
+#endif
+#ifdef PREDECESSORS_COMMITS_IGNORED
+#define INHERITED(k) held[k]
+#else
+#define INHERITED(k) LATER_LOG(k, predecessor)
+#endif
+#ifdef PREDECESSORS_PROMISE_IGNORED
+#define INHERITED_PROMISE(k) promised[k]
+#else
+#define INHERITED_PROMISE(k) MAX(promised[k], promised[predecessor])
+#endif
+#define MAY_SUCCEED(k) (is_seating && has_resigned && HAS_READ_SEATING(k))
+#define SUCCEED(k) \
+  :: d_step { MAY_SUCCEED(k) -> \
+       step_down(newcomer); guest[newcomer] = 0; promised[newcomer] = MAX(promised[newcomer], INHERITED_PROMISE(k)); \
+       held[newcomer] = INHERITED(k); floor[newcomer] = FLOOR(k, predecessor); \
+       for (i : 0 .. N - 1) { ids[N * newcomer + i] = ids[N * k + i] }; end_seating() }
+
+/* Without m, two can serve, or the seating can take another step. */
+#define SEATING_MOVES_WITHOUT(m) (is_seating && m != newcomer && m != predecessor && \
+  (MAY_RESIGN || (m != seconded_by && !HAS_READ_SEATING(seconded_by)) || MAY_SUCCEED(seated_by + seconded_by - m)))
+#define GO_ON_WITHOUT(m, x, y, z) \
+  (SEATING_MOVES_WITHOUT(m) || EITHER_COULD_SERVE(x, y) || EITHER_COULD_SERVE(x, z) || EITHER_COULD_SERVE(y, z))
+#define a_seating_outlives_any_death (!is_seating || seatings > 1 || \
+  (GO_ON_WITHOUT(0, 1, 2, 3) && GO_ON_WITHOUT(1, 0, 2, 3) && GO_ON_WITHOUT(2, 0, 1, 3) && GO_ON_WITHOUT(3, 0, 1, 2)))
 
 #define WIPE(m) \
   :: d_step { SEATINGS > 0 && faulty == 0 -> \
@@ -323,12 +402,20 @@ end:
   :: d_step { record_epoch > 0 -> c = record_epoch - 1; put_back_record(c, BOTH(1, 2)) }
 #endif
 #ifdef KEEPER_AND_ETCD_GO_BACK
-  :: d_step { snapshot == 0 && MAY_TAKE_SNAPSHOT -> snapshot = taken; COPY_DISK(KEEPER); COPY_RECORD }
-  :: d_step { snapshot == taken && MAY_PUT_BACK -> put_back_disk(); put_back_record(old_epoch, old_holders); forget_snapshot() }
+  :: d_step { snapshot == 0 -> snapshot = taken; COPY_DISK(KEEPER); COPY_RECORD }
+#endif
+#ifndef DISK_GOES_BACK
+  :: d_step { snapshot == taken && SNAPSHOT_IS_OUTLIVED && MAY_PUT_BACK ->
+       put_back_disk(); put_back_record(old_epoch, old_holders); etcd_is_old = true; forget_snapshot() }
 #endif
   LED_BY(0, 1, 2, 3) LED_BY(1, 0, 2, 3) LED_BY(2, 0, 1, 3)
 #ifdef FOURTH_MACHINE
   LED_BY(3, 0, 1, 2)
+  :: d_step { is_seating && !HAS_READ_SEATING(seconded_by) -> promise(seconded_by, record_epoch);
+       ids[N * seconded_by + newcomer] = ids[N * seated_by + newcomer]; ids[N * seconded_by + predecessor] = 0 }
+  :: d_step { MAY_RESIGN -> has_resigned = true; RESIGN }
+  SUCCEED(seated_by) SUCCEED(seconded_by)
+  :: d_step { !a_seating_outlives_any_death -> assert(a_seating_outlives_any_death) }
 #endif
   od
 }

@@ -193,10 +193,11 @@ void add_restore_record_command(CLI::App& app) {
                                           "Serves this replica's state even if it may be stale, "
                                           "with fresh entropy and every connection reset");
   // This gains a return with connections kept. It is off because the silent seat may be all that
-  // knows of a later state, if a disk and etcd have both been put back. Use it where neither has.
-  // journal/three-seats.md
+  // knows of a later state, if a disk has been put back as etcd has. Use it where no disk has been.
+  // journal/a-cold-start-without-the-third-seat.md
   command->add_flag("--without-silent", options->without_silent,
-                    "Serves from the two disks that answer, though the third seat is silent");
+                    "Serves from the two disks that answer, though etcd has gone back and the "
+                    "third seat is silent");
   command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name")
       ->needs(revive);
 }

@@ -52,11 +52,19 @@ void ScriptedSeats::step() {
   for (auto& [name, one] : machines_) {
     one->sync();
     for (const Buffer& word : std::exchange(one->words_in, {})) one->seats.on_message(word);
+    if (clocks.now.time_since_epoch() % 10ms == Duration{}) {
+      if (reads_record) one->seats.follow(record);
+      version += one->standing.place == Place::kPrimary ? 1 : 0;
+      one->seats.on_arbiter_reply({.outcome = replica::ArbiterReply::Outcome::kDone,
+                                   .text = replica::encode_record(record),
+                                   .version = version});
+    }
     if (one->seats.is_due()) one->seats.advance(one->standing);
     if (one->seats.wanted_seats() && one->seats.record() == record &&
         one->seats.claim() <= Seats::Claim::kAsking) {
       ++record.revision;
       record.seats = *one->seats.wanted_seats();
+      one->seats.note_proposed(record.seats);
       one->seats.learn(record);
     }
     for (auto& [address, word] : std::exchange(one->words_out, {})) {

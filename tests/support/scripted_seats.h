@@ -45,7 +45,9 @@ class ScriptedSeats {
   // For a claim that is won: it has no backup.
   void take_over(char name);
 
-  replica::Record record;  // the arbiter's
+  replica::Record record;     // the arbiter's
+  int64_t version = 1;        // which rises for as long as there is a primary
+  bool reads_record = false;  // each machine does, and not only at its start
   replica::Clocks clocks{Time(1h), Time(1h)};
 
  private:

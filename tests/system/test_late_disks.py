@@ -82,14 +82,22 @@ class LateDisks(PowerCutTest):
         self.assertFalse(serves)
         self.assert_returns_with_all(lab, count)
 
-    def test_an_operator_can_do_without_a_silent_third_seat_and_connections_carry_on(self):
-        lab, number = self.start_counter(spares=1)
+    def cut_power_for_good_at_the_third_seat(self, *faults, **options):
+        lab, number = self.start_counter(**options)
         self.assertEqual(number(), 1)
         wait_steady(lab)
         before = lab.status()
         time.sleep(3)  # until the third seat has freed its tail
-        lab.fault("kill all")
+        for words in ("kill all", *faults):
+            lab.fault(words)
         self.boot(lab, *MEMBERS, before["primary"], before["backup"])
+        return lab, number, before
+
+    def test_a_pair_comes_back_without_its_keeper(self):
+        self.assertEqual(self.cut_power_for_good_at_the_third_seat()[1](), 2)
+
+    def test_if_etcd_was_wiped_too_that_takes_an_operator_and_connections_carry_on(self):
+        lab, number, before = self.cut_power_for_good_at_the_third_seat("wipe arbiter", spares=1)
         lab.wait_for(
             "the note",
             lambda now: any("--without-silent" in (its or {}).get("note", "") for its in now["machines"].values()),
@@ -218,10 +226,13 @@ class LateDisks(PowerCutTest):
         self.boot(lab, *MEMBERS, stale, wiped)
         self.assert_no_old_answer(lab, count, told)
 
-    def go_on_with_only_the_spare_knowing(self, forget):
-        """The backup's disk keeps nothing from the primary's death on, and the spare stays off."""
-        lab, count = self.start_counter(spares=1)
-        lab.wait_warm(30)
+    def go_on_with_only_the_spare_knowing(self, forget, spares=1):
+        """The backup's disk keeps nothing from the primary's death on, and the third seat stays off."""
+        lab, count = self.start_counter(spares=spares)
+        if spares:
+            lab.wait_warm(30)
+        else:
+            time.sleep(3)  # until the keeper has freed its tail
         wait_steady(lab)
         before = lab.status()
         lab.fault("snapshot arbiter")
@@ -238,6 +249,9 @@ class LateDisks(PowerCutTest):
 
     def test_and_for_a_spare_that_a_replica_with_a_failed_disk_may_have_gone_on_with(self):  # bug 960
         self.go_on_with_only_the_spare_knowing("rollback")
+
+    def test_or_for_a_keeper(self):
+        self.go_on_with_only_the_spare_knowing("rollback", spares=0)
 
     def test_so_does_the_restoration_of_a_lost_record(self):
         self.go_on_with_only_the_spare_knowing("wipe")

@@ -10,7 +10,7 @@ namespace abreast::replica {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Predecessor, lineage, restoration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Disk, machine, address, since)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seat, name, address, id, is_successor, keeps)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seat, name, address, id, predecessor, keeps)
 
 const Disk* Record::disk_of(const std::string& machine) const {
   const auto found = std::ranges::find(disks, machine, &Disk::machine);

@@ -47,8 +47,8 @@ struct Seat {
   std::string name;
   std::string address;
   uint64_t id = 0;
-  bool is_successor = false;  // there were three already: see seats/seating.h
-  bool keeps = false;         // its tail may have commits that only one replica's disk has
+  uint64_t predecessor = 0;  // the ID that it replaced: see seats/seating.h
+  bool keeps = false;        // its tail may have commits that only one replica's disk has
 
   bool operator==(const Seat&) const = default;
 };

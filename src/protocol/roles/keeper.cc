@@ -32,7 +32,7 @@ void Keeper::describe(Status& status) const {
   } else if (seats.own_word().stance.is_seated == 0) {
     status.note = "Waiting for a seat.";
   } else if (seats.own_word().stance.memory == Memory::kInDoubt) {
-    status.note = "Waiting to hear the replicas, since this machine has been restarted.";
+    status.note = "Waiting to hear the replicas and etcd, since this machine has been restarted.";
   }
 }
 

@@ -399,6 +399,7 @@ void Node::on_image(ImageEvent event, uint64_t checkpoint) { role_->on_image(eve
 void Node::on_arbiter_reply(const ArbiterReply& reply) {
   arbiter_trouble_.on_reply(replica_.environment, reply, replica_.clocks.now);
   role_->on_arbiter_reply(reply);
+  replica_.seats.on_arbiter_reply(reply);
   note_history();
   change_role();
 }

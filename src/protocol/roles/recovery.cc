@@ -96,6 +96,7 @@ void Recovery::stand(Standing& standing) const {
   const bool awaits_seat = has_checkpoint() && seats_.own_word().stance.is_seated == 0 &&
                            clocks_.awake < opened_at_ + kDiskAnswersWithin;
   standing.is_undecided = is_looking_at_disk() || awaits_seat;
+  standing.has_given_up_disk = replica_.settings.stores && !found_ && !is_looking_at_disk();
   if (has_checkpoint()) standing.log = logs_end();
   standing.offer = offer();
 }
@@ -164,7 +165,8 @@ std::vector<const Word*> Recovery::keepers() const {
   for (const auto& [address, each] : table.acquaintances.all()) all.push_back(table.in_step(&each));
   std::erase_if(all, [&](const Word* word) {
     return word == nullptr || word->stock.tail.is_empty() ||
-           (word->stance.is_seated == 0 && !table.record.seats.empty());
+           (word->stance.is_seated == 0 && word->stance.former_id == 0 &&
+            !table.record.seats.empty());
   });
   return all;
 }
@@ -379,12 +381,14 @@ std::optional<std::string> Recovery::silent_holder() const {
   const Record& record = record_.value();
   const auto is_unheard = [&](const std::string& name) {
     const Acquaintance* one = table.acquaintances.named(name);
-    return name != table.own.name &&
-           (record.seats.empty() ? table.in_step(one) == nullptr : one == nullptr);
+    return name != table.own.name && table.in_step(one) == nullptr &&
+           (record.seats.empty() || !table.has_heard(name));
   };
   for (const auto& [name, address] : record.holders()) {
     if (is_unheard(name)) return name;
   }
+  const Seat* later = table.may_have_more_than(source_.value().position);
+  if (later != nullptr && table.sitting_in(*later) == nullptr) return later->name;
   return std::nullopt;
 }
 
@@ -396,18 +400,19 @@ std::optional<std::string> Recovery::lack_of_second() const {
   for (const Seat& seat : record_.value().seats) {
     if (table.is_own(seat)) continue;
     const Word* word = table.sitting_in(seat);
-    if (word != nullptr && word->stance.may_vote() &&
-        word->stock.furthest() <= source_.value().position) {
-      if (may_elect_together(table.own.stance, word->stance)) return std::nullopt;
+    if (word != nullptr && word->stock.furthest() <= source_.value().position) {
+      if (table.own.stance.may_vote() && word->stance.may_vote()) return std::nullopt;
       awaits_third = true;
     } else {
       names.push_back(seat.name);
     }
   }
-  if (awaits_third && !names.empty()) {
+  if (names.empty()) return "The service is down. Waiting for the seats to hear each other.";
+  if (awaits_third) {
     return fmt::format(
-        "The service is down. Waiting to hear {0}, which is silent, and may know that it went on. "
-        "Start {0}. Failing that, `abreast restore-record --without-silent` serves without it.",
+        "The service is down, and etcd has forgotten its last moments. Waiting to hear {0}, which "
+        "is silent, and may know that it went on. Start {0}. Failing that, `abreast restore-record "
+        "--without-silent` serves without it.",
         names.front());
   }
   return fmt::format(

@@ -43,6 +43,10 @@ Acquaintances::News Acquaintances::on_word(Word word, bool is_understood) {
   if (std::exchange(one.reached_at, reached_at) < reached_at) one.heard_at = clocks_.awake;
   if (!one.word || one.word->stance.claim.claimant != word.stance.claim.claimant)
     one.claiming_since = clocks_.awake;
+  if (one.word && one.word->stance.record.lineage != word.stance.record.lineage)
+    one.first_commit.reset();
+  if (!one.first_commit && word.stance.is_undecided == 0)
+    one.first_commit = word.stance.is_replica() ? store::Position{} : word.stock.last_commit();
   word.record.clear();
   one.word = std::move(word);
   return is_new_life ? News::kNewLife : News::kWord;

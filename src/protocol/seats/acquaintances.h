@@ -21,6 +21,9 @@ struct Acquaintance {
   Echo to_echo;                   // of its latest word, whether or not that counted
   Stamp record;                   // likewise
   Time called_at{};               // likewise, by the awake clock
+  // Set by its first word that was not undecided: a commit that this machine may have confirmed
+  // before its start, and forgotten. A living replica's floor says just which have been cleared.
+  std::optional<store::Position> first_commit;
 };
 
 class Acquaintances {

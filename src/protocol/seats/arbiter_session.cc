@@ -75,6 +75,7 @@ void ArbiterSession::keep_seats() {
     next.seats = seats_.wanted_seats().value_or(record_.seats);
     next.serves_alone &= !has_second;
     seats_.drop_claim();
+    seats_.note_proposed(next.seats);
     begin(Stage::kSeating, std::move(next));
   } else if (!swapping() && seats_.epoch_is_spoilt() && !is_stale_) {
     Record next = with_only(self_, "no second seat could back the last epoch");
@@ -133,7 +134,9 @@ void ArbiterSession::judge(const std::optional<Record>& found, const ArbiterRepl
     if (std::exchange(trust_, Trust::kSound) != Trust::kSound)
       environment_.log("The arbiter has the pair's record again.");
     overrules_ &= swapping();
+    if (reply.version < version_ && asked.at > version_seen_at_) seats_.doubt_arbiter();
     version_ = reply.version;
+    version_seen_at_ = clocks_.now;
     if (asked.writes ? reply.outcome == ArbiterReply::Outcome::kDone : !is_replica())
       vouch(reply, asked);
     return;
@@ -296,6 +299,7 @@ void ArbiterSession::on_exchanged(uint64_t epoch, int64_t version) {
   Record next = exchanged();
   next.epoch = epoch;
   version_ = version;
+  version_seen_at_ = clocks_.now;
   adopt(seats_.with_disks(std::move(next)));
 }
 

@@ -136,6 +136,7 @@ class ArbiterSession {
   const Member self_;
   Record record_;
   int64_t version_;
+  Time version_seen_at_ = clocks_.now;
   store::Position state_;
   Trust trust_ = Trust::kSound;
   std::optional<std::string> seen_;  // what an arbiter that is not sound holds

@@ -60,6 +60,21 @@ TEST_F(ArbiterSessionTest, IsVouchedForFromWhenAWriteWasSent) {
   EXPECT_EQ(arbiter.version, 6);
 }
 
+TEST_F(ArbiterSessionTest, DoubtsAnArbiterThatHasForgottenWritesButNotOneThatAnswersOutOfOrder) {
+  const ArbiterRequest first = next_request();
+  const ArbiterRequest second = next_request();
+  const ArbiterReply overtaken = arbiter.answer(second);
+  session.on_reply(arbiter.answer(first));
+  session.on_reply(overtaken);
+  exchange();
+  advance();
+  EXPECT_EQ(environment.stance().doubts_arbiter, 0);
+  arbiter.version = 5;
+  exchange();
+  advance();
+  EXPECT_EQ(environment.stance().doubts_arbiter, 1);
+}
+
 TEST_F(ArbiterSessionTest, LateAnswerDoesNotShowThatItIsStillInTouch) {
   const ArbiterReply late = arbiter.answer(next_request());
   clocks.now += 1500ms;

@@ -6,7 +6,8 @@
 namespace abreast::replica {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ballot, restoration, epoch, claimant)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Oath, seat_id, promised, record, floor)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Oath, seat_id, promised, record, floor, arbiter_version,
+                                   doubts_arbiter, former_id)
 
 store::Term Oath::term() const {
   const auto [restoration, epoch] =

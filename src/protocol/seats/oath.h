@@ -11,10 +11,13 @@ struct Oath {
   store::Term term() const;
   bool operator==(const Oath&) const = default;
 
-  uint64_t seat_id = 0;
+  uint64_t seat_id = 0;  // 0 if it has only a former one
   Ballot promised;
   Record record;
-  store::Position floor;  // see Stock
+  store::Position floor;        // see Stock
+  int64_t arbiter_version = 0;  // as of which this machine, as a replica, saw the arbiter hold that
+  bool doubts_arbiter = false;  // these two: see Stance
+  uint64_t former_id = 0;
 };
 
 std::string encode_oath(const Oath& oath);

@@ -53,12 +53,14 @@ std::optional<size_t> place_for(const Table& table, const Word& newcomer) {
   }
   if (seats.size() < kSeats) return seats.size();
   if (!least_missed) return std::nullopt;
+  const bool is_whole =
+      newcomer.stance.stores == 0 || newcomer.stock.log.epoch == table.record.epoch;
   const Seat& given = seats[*least_missed];
   // A keeper has a network of its own, and is still a third when the spare has become a replica.
   const Word* sitter = table.sitting_in(given);
   const bool yields_to_keeper = newcomer.stance.runs_guest == 0 && sitter != nullptr &&
                                 sitter->stance.runs_guest != 0 && !given.keeps;
-  const bool has_claim = is_twin(table, newcomer) ||
+  const bool has_claim = (is_twin(table, newcomer) && is_whole) ||
                          (table.record.backup &&
                           (yields_to_keeper || silence_of(table, given) > kSeatIsGivenAwayAfter));
   return has_claim ? least_missed : std::nullopt;
@@ -81,7 +83,7 @@ std::optional<std::vector<Seat>> with_newcomer(const Table& table, const Word& w
   const bool is_full = seats.size() == kSeats;
   if (is_full && !others_consent(table, table.record.seats[*place])) return std::nullopt;
   seats.resize(std::max(seats.size(), *place + 1));
-  seats[*place] = {word.name, word.address, word.stance.seat_id, is_full};
+  seats[*place] = {word.name, word.address, word.stance.seat_id, is_full ? seats[*place].id : 0};
   return seats;
 }
 
@@ -115,10 +117,39 @@ std::optional<std::vector<Seat>> brought_up_to_date(const Table& table) {
   return seats == table.record.seats ? std::nullopt : std::optional(std::move(seats));
 }
 
+// Either may have promised a later epoch, which no two could begin before this seat is taken.
+std::optional<Inheritance> by_predecessor(const Table& table, const Seat& own) {
+  const auto former = std::ranges::find_if(table.acquaintances.all(), [&](const auto& each) {
+    const Word* word = table.in_step(&each.second);
+    return word != nullptr && word->stance.former_id == own.predecessor &&
+           word->stance.memory == Memory::kSure;
+  });
+  if (own.predecessor == 0 || former == table.acquaintances.all().end()) return std::nullopt;
+  for (const Seat& seat : table.record.seats) {
+    const Word* word = table.sitting_in(seat);
+    if (word == nullptr || word->stance.memory != Memory::kSure ||
+        word->stance.synced_record != word->stance.record)
+      continue;
+    // A primary's own commits may never have been cleared, but the epoch began with all that were.
+    const store::Position theirs =
+        word->stance.place == Place::kPrimary
+            ? store::Position{table.record.restoration, table.record.epoch, 0}
+            : word->stock.last_commit();
+    const Word& its = former->second.word.value();
+    const Ballot latest =
+        std::ranges::max(word->stance.promised, its.stance.promised, {}, &Ballot::term);
+    return {{std::max(theirs, its.stock.last_commit()), {latest.restoration, latest.epoch}}};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::vector<Seat>> wanted_seats(const Table& table) {
-  if (table.own.stance.place != Place::kPrimary || !consents(&table.own)) return std::nullopt;
+  if (table.own.stance.place != Place::kPrimary || !table.own.stance.backs_record())
+    return std::nullopt;
+  // Its own disk may have failed, and then only a keeper that the record names can stand in.
+  if (!consents(&table.own)) return brought_up_to_date(table);
   std::optional<std::vector<Seat>> wanted;
   for (const auto& [address, each] : table.acquaintances.all()) {
     const Word* word = table.in_step(&each);
@@ -129,21 +160,21 @@ std::optional<std::vector<Seat>> wanted_seats(const Table& table) {
 }
 
 // While there were only two seats, each epoch took the primary's, and so its consent is enough.
-std::optional<store::Position> floor_for_newcomer(const Table& table) {
+std::optional<Inheritance> inheritance(const Table& table) {
   const std::vector<Seat>& seats = table.record.seats;
   const auto own = std::ranges::find(seats, table.own.stance.seat_id, &Seat::id);
   if (own == seats.end()) return std::nullopt;
   const Word* primary = table.holder_of(Place::kPrimary);
-  store::Position floor = table.own.stock.floor;
+  store::Position floor;
   const store::Position epoch_began{table.record.restoration, table.record.epoch, 0};
   bool has_consent = false;
   for (const Seat& seat : seats) {
     if (&seat == &*own) continue;
     const Word* word = table.sitting_in(seat);
     const bool is_excused = table.is_vacant(seat) && primary != nullptr;
-    const bool is_needed = seat.name == table.record.primary.name || own->is_successor;
+    const bool is_needed = seat.name == table.record.primary.name || own->predecessor != 0;
     if (!consents(word)) {
-      if (is_needed && !is_excused) return std::nullopt;
+      if (is_needed && !is_excused) return by_predecessor(table, *own);
       continue;
     }
     has_consent = true;
@@ -151,7 +182,7 @@ std::optional<store::Position> floor_for_newcomer(const Table& table) {
     const bool floor_is_current = primary != nullptr && primary->stock.floor >= epoch_began;
     if (!floor_is_current && word != primary) floor = std::max(floor, word->stock.last_commit());
   }
-  return has_consent ? std::optional(floor) : std::nullopt;
+  return has_consent ? std::optional(Inheritance{floor}) : std::nullopt;
 }
 
 }  // namespace abreast::replica

@@ -9,8 +9,11 @@
 namespace abreast::replica {
 namespace {
 
-// The third seat's floor is what shows that the one disk which is left has been put back.
-constexpr Duration kFloorIsSyncedEvery = 1s;
+// The third seat's floor is what shows that the one disk which is left has been put back. A
+// replica's disk is busier. Its oath shows that the arbiter has been, or a keeper.
+constexpr Duration kThirdSwearsEvery = 200ms;
+constexpr Duration kReplicaSwearsEvery = 500ms;
+constexpr Duration kFailingDiskIsLostAfter = 2s;
 constexpr Duration kSeatIsMissedAfter = 1s;
 constexpr Duration kBackingRestoresWithin = 500ms;
 constexpr Duration kSeatsAreHeardWithin = 100ms;
@@ -66,14 +69,27 @@ void Seats::follow(const Record& record) {
   if (!record_->replaces(record)) take_up(record);
 }
 
+// Only a replica is sure enough to take the word of an arbiter that has gone back.
+void Seats::on_arbiter_reply(const ArbiterReply& reply) {
+  if (reply.outcome == ArbiterReply::Outcome::kUnknown) return;
+  const bool has_record = reply.text == record_text_;
+  if (has_record && own_.stance.is_replica()) arbiter_version_ = reply.version;
+  const bool agrees = has_record && reply.version >= arbiter_version_;
+  has_news_ |= std::exchange(arbiter_agrees_, agrees) != agrees && !is_sure_;
+}
+
 void Seats::take_up(const Record& record) {
   const bool is_new_lineage = !record_ || record_->lineage != record.lineage;
   const bool is_of_oath = oath_ && oath_->record.lineage == record.lineage;
   if (is_new_lineage) floor_ = is_of_oath ? oath_->floor : store::Position{};
   record_ = is_of_oath && oath_->record.is_later_than(record) ? oath_->record : record;
   record_text_ = encode_record(*record_);
+  arbiter_version_ = is_of_oath && oath_->record == record_ ? oath_->arbiter_version : 0;
+  arbiter_agrees_ = false;
+  outgoing_id_ = 0;
   if (!std::exchange(stamp_, Stamp::of(*record_)).shares_epoch_with(stamp_)) {
     backed_at_ = Time::min();
+    doubted_at_.reset();
     spoilt_since_.reset();
     cold_since_.reset();
     for (OtherSeat& each : others_) each.counts = false;
@@ -113,7 +129,10 @@ void Seats::advance(const Standing& standing) {
 // A seat that has forgotten anything begins again, as one with an empty disk does.
 void Seats::read_disk() {
   const store::KeeperStatus& status = environment_.keeper_status();
-  if (!status.is_open) return;
+  if (!status.is_open) {
+    if (!status.trouble.empty() && !failing_since_) failing_since_ = clocks_.awake;
+    return;
+  }
   const bool is_first = !std::exchange(is_open_, true);
   if (!status.promise || status.promise->text == synced_text_) return;
   synced_text_ = status.promise->text;
@@ -125,12 +144,23 @@ void Seats::read_disk() {
   if (!oath_) return;
   if (record_ && record_->lineage == oath_->record.lineage) floor_ = std::max(floor_, oath_->floor);
   learn(oath_->record);
+  if (oath_->record != record_) return;
+  if (oath_->doubts_arbiter) doubt_arbiter();
+  arbiter_version_ = oath_->arbiter_version;
+  arbiter_agrees_ = false;
+}
+
+// One that hangs may have everything, so only a replica's recovery ever gives it up.
+bool Seats::is_reading_disk() const {
+  return !is_open_ && !standing_.has_given_up_disk &&
+         !(failing_since_ && clocks_.awake > *failing_since_ + kFailingDiskIsLostAfter);
 }
 
 // A later record that doesn't list it has given the seat away, for good. And a disk that has been
 // copied to another machine takes no seat along.
 bool Seats::holds_oath() const {
-  if (!oath_ || !record_ || oath_->record.lineage != record_->lineage) return false;
+  if (!oath_ || oath_->seat_id == 0 || !record_ || oath_->record.lineage != record_->lineage)
+    return false;
   const Seat* seat = record_->seat_with(oath_->seat_id);
   return seat != nullptr ? seat->name == own_.name : !record_->is_later_than(oath_->record);
 }
@@ -148,14 +178,19 @@ void Seats::compose(const Standing& standing) {
   stance.synced_promise = is_synced ? synced_->promised : Ballot{};
   stance.place = standing.place;
   stance.is_seated = is_synced && record_->seat_with(oath_->seat_id) != nullptr;
+  stance.former_id =
+      synced_ && !has_oath && synced_->record.lineage == stamp_.lineage ? synced_->former_id : 0;
+  if (stance.former_id != 0) stance.promised = synced_.value().promised;
+  stance.doubts_arbiter = doubted_at_.has_value();
   stance.memory = is_sure_  ? Memory::kSure
-                  : record_ ? memory_by_hearing(table())
+                  : record_ ? memory_by_hearing(table(), arbiter_agrees_)
                             : Memory::kInDoubt;
+  is_sure_ |= has_oath && stance.memory == Memory::kSure;
   stance.can_write = is_open_ && status.trouble.empty();
   stance.runs_guest = settings_.runs_guest;
   stance.is_stalled = is_stalled_ && standing.place == Place::kPrimary;
   if (stance.is_stalled != 0) stalled_at_ = clocks_.now;
-  stance.is_undecided = standing.is_undecided;
+  stance.is_undecided = standing.is_undecided || is_reading_disk();
   stance.claim_has_vote = claim_ == Claim::kPromising || claim_ == Claim::kWon;
   stance.stores = settings_.stores;
   stance.is_leaving = standing.is_leaving;
@@ -172,7 +207,7 @@ void Seats::compose(const Standing& standing) {
   own_.stock.tail = is_of_lineage ? status.holding : store::Holding{};
 }
 
-void Seats::swear(const Ballot& promised) {
+void Seats::swear(const Ballot& promised, bool is_awaited) {
   const bool has_oath = holds_oath();
   ABREAST_CHECK(!has_oath || promised == oath_->promised ||
                 promised.term() > oath_->promised.term());
@@ -183,29 +218,49 @@ void Seats::swear(const Ballot& promised) {
   is_sure_ |= !has_oath;
   const uint64_t id =
       has_oath ? oath_->seat_id : std::exchange(next_seat_id_, draw_id(environment_));
-  oath_ = {id, promised, record_.value(), floor_};
+  write_oath({id, promised, record_.value(), floor_, arbiter_version_, doubted_at_.has_value()},
+             is_awaited);
+}
+
+void Seats::write_oath(Oath oath, bool is_awaited) {
+  oath_ = std::move(oath);
   oath_text_ = encode_oath(*oath_);
+  oath_is_awaited_ = is_awaited;
   sworn_at_ = clocks_.now;
   environment_.write_promise({oath_->term(), oath_text_});
   read_disk();
   compose(standing_);
 }
 
-// A replica's disk is busy, and its own commits are its floor.
 void Seats::keep_oath() {
-  if (!holds_oath()) return;
-  const bool floor_is_due = !own_.stance.is_replica() && floor_ > oath_->floor &&
-                            clocks_.now >= sworn_at_ + kFloorIsSyncedEvery;
-  if (floor_is_due || Stamp::of(oath_->record) != stamp_) swear(oath_->promised);
+  if (!holds_oath()) return resign();
+  if (Stamp::of(oath_->record) != stamp_ || oath_->doubts_arbiter != doubted_at_.has_value())
+    return swear(oath_->promised);
+  const Duration interval = own_.stance.is_replica() ? kReplicaSwearsEvery : kThirdSwearsEvery;
+  if ((floor_ > oath_->floor || arbiter_version_ != oath_->arbiter_version) &&
+      clocks_.now >= sworn_at_ + interval && oath_text_ == synced_text_)
+    swear(oath_->promised, /*is_awaited=*/false);
+}
+
+void Seats::resign() {
+  if (!oath_ || oath_->seat_id == 0 || oath_->record.lineage != stamp_.lineage ||
+      std::ranges::count(record_.value().seats, oath_->seat_id, &Seat::predecessor) == 0)
+    return;
+  environment_.log("This machine's seat has been given to another.");
+  write_oath({.promised = oath_->promised,
+              .record = *record_,
+              .floor = floor_,
+              .former_id = oath_->seat_id},
+             true);
 }
 
 void Seats::take_seat() {
   if (holds_oath()) return;
-  const std::optional<store::Position> floor = floor_for_newcomer(table());
-  if (!floor) return;
-  floor_ = std::max(floor_, *floor);
+  const std::optional<Inheritance> inherited = inheritance(table());
+  if (!inherited) return;
+  floor_ = std::max(floor_, inherited->floor);
   environment_.log("This machine has a seat.");
-  swear({});
+  swear(inherited->promised);
 }
 
 // The primary is asked first, so that it stays if only the pair's link has failed.
@@ -321,6 +376,14 @@ Time Seats::backed_at() const {
 
 Time Seats::backed_until() const { return backed_at() + kBackingLasts; }
 
+void Seats::note_proposed(const std::vector<Seat>& seats) {
+  for (OtherSeat& other : others_) {
+    if (std::ranges::count(seats, other.id, &Seat::id) != 0) continue;
+    outgoing_id_ = other.id;
+    other.counts = false;
+  }
+}
+
 bool Seats::counts(const std::string& name) const {
   const auto found = std::ranges::find(others_, name, &OtherSeat::name);
   return found != others_.end() && found->counts;
@@ -381,7 +444,8 @@ void Seats::survey() {
     if (machine != nullptr) other.silent_for = acquaintances_.silence_of(*machine);
     if (one != nullptr) {
       const Stance& theirs = one->word->stance;
-      other.counts = theirs.record.shares_epoch_with(stamp_) && theirs.backs_record();
+      other.counts = theirs.record.shares_epoch_with(stamp_) && theirs.backs_record() &&
+                     seat.id != outgoing_id_ && own_.stance.former_id == 0;
       other.is_heard = acquaintances_.heard(*one) != nullptr;
       other.runs_guest = theirs.runs_guest != 0;
       other.can_keep = theirs.can_write != 0;
@@ -401,6 +465,7 @@ void Seats::survey() {
   const auto time = [&](std::optional<Time>& since, bool holds) {
     since = holds ? std::optional(since.value_or(clocks_.awake)) : std::nullopt;
   };
+  if (doubted_at_ && backed_at_ > *doubted_at_) doubted_at_.reset();
   time(spoilt_since_, is_spoilt);
   time(cold_since_, one_is_cold && !one_backs);
   wanted_seats_ = settings_.mode == Mode::kSolo ? std::nullopt : replica::wanted_seats(table());

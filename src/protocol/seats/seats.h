@@ -19,6 +19,7 @@ struct Standing {
   Place place = Place::kNone;
   bool has_state = false;  // of the latest record's lineage, so no other is followed
   bool is_undecided = false;
+  bool has_given_up_disk = false;  // which has not answered for too long
   bool is_leaving = false;
   store::Position log;
   store::Position guest;
@@ -65,6 +66,10 @@ class Seats {
   void learn(const Record& record);
   // The arbiter holds it now. That decides between two histories which know nothing of each other.
   void follow(const Record& record);
+  // Each answer, after follow() has had its record.
+  void on_arbiter_reply(const ArbiterReply& reply);
+  // It has this replica's record, but has forgotten some writes of it.
+  void doubt_arbiter() { doubted_at_ = clocks_.now; }
   // An operator has ended this replica's history by creating that one.
   const std::optional<Record>& successor() const { return successor_; }
   // This process has been put back to an earlier moment. True once for each time.
@@ -102,6 +107,8 @@ class Seats {
   void note_cleared(const store::Position& commit) { floor_ = std::max(floor_, commit); }
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   const std::optional<std::vector<Seat>>& wanted_seats() const { return wanted_seats_; }
+  // It is about to write them. A seat that they leave out counts no more.
+  void note_proposed(const std::vector<Seat>& seats);
 
   bool primary_is_lost() const;
   bool primary_is_stalled() const;  // by its own word
@@ -117,13 +124,16 @@ class Seats {
  private:
   enum class Authority { kVote, kOperator, kRevival };
 
-  bool awaits_disk() const { return !is_open_ || oath_text_ != synced_text_; }
+  bool awaits_disk() const { return !is_open_ || (oath_is_awaited_ && oath_text_ != synced_text_); }
   bool holds_oath() const;
+  bool is_reading_disk() const;
   void take_up(const Record& record);
   void read_disk();
   void compose(const Standing& standing);
-  void swear(const Ballot& promised);
+  void swear(const Ballot& promised, bool is_awaited = true);
+  void write_oath(Oath oath, bool is_awaited);
   void keep_oath();
+  void resign();
   void take_seat();
   void vote();
   void begin_claim(const store::Position& state, Authority authority);
@@ -147,17 +157,23 @@ class Seats {
   Stamp stamp_;
   std::optional<Record> successor_;
   store::Position floor_;
+  int64_t arbiter_version_ = 0;  // see Oath
+  bool arbiter_agrees_ = false;  // its last answer had `record_`, as of that version or a later one
+  std::optional<Time> doubted_at_;  // see Stance::doubts_arbiter
+  uint64_t outgoing_id_ = 0;        // of a seat of `record_` that this machine may have given away
   bool is_stalled_ = false;
   Time stalled_at_ = Time::min();  // when it last said so
   bool has_gone_back_ = false;
 
   bool is_open_ = false;
+  std::optional<Time> failing_since_;  // until then, by the awake clock
   uint64_t next_seat_id_;
   std::optional<Oath> oath_;  // the last that was given to the disk
   std::string oath_text_;
+  bool oath_is_awaited_ = false;
   std::optional<Oath> synced_;
   std::string synced_text_;
-  bool is_sure_ = false;  // whoever has been heard: see Memory
+  bool is_sure_ = false;  // see Memory
   bool has_promised_in_this_life_ = false;
   Time sworn_at_ = Time::min();
   Time promised_at_{};  // by the awake clock

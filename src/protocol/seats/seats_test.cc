@@ -28,6 +28,11 @@ class SeatsTest : public testing::Test {
     all.run(100ms);
   }
 
+  void restart(std::string_view names) {
+    for (char name : names) all.start(name, all[name].disk);
+    all.run(500ms);
+  }
+
   static constexpr store::Position kCommit{0, 2, 9};
   support::ScriptedSeats all;
 };
@@ -167,15 +172,140 @@ TEST_F(SeatsTest, RestartedSeatThatHearsOnlyThePrimaryBacksItOnlyInANewEpoch) {
   EXPECT_TRUE(all['A'].seats.counts("C"));
 }
 
-TEST_F(SeatsTest, TwoSeatsThatWereBothRestartedWaitForTheThird) {  // bugs 960 and 1170
+TEST_F(SeatsTest, KeeperThatHasForgottenItsVoteDoesNotBackTheOldPrimary) {
+  leave_b_behind();
+  const store::KeeperStatus old_disk = all['C'].disk;
+  all.heal();
+  all.cut('A', 'B');
+  all.cut('A', 'C');
+  all.run(500ms);
+  ASSERT_EQ(all.claim('B', kCommit), Claim::kWon) << "and its swap is held up";
+  all.heal();
+  all.cut('A', 'B');
+  all.start('C', old_disk);
+  for (int each = 0; each < 500; ++each) {
+    all.run(1ms);
+    ASSERT_FALSE(all['C'].stance().backs_record());
+  }
+}
+
+TEST_F(SeatsTest, BothHoldersComeBackFromAPowerCutWithoutTheThird) {
+  all.run(1s);
+  all.kill('C');
+  restart("AB");
+  EXPECT_EQ(all.claim('A', {0, 1, 9}), Claim::kWon);
+}
+
+TEST_F(SeatsTest, ButNotIfTheArbiterHasGoneBackThoughItHasTheirRecord) {  // bug 960
+  const int64_t old_version = all.version;
+  all.run(600ms);
   const store::KeeperStatus thirds = all['C'].disk;
   all.kill('C');
-  for (char name : {'A', 'B'}) all.start(name, all[name].disk);
-  all.run(500ms);
-  EXPECT_EQ(all.claim('A', {0, 1, 9}), Claim::kAsking);
+  all['A'].standing = all['B'].standing = {};
+  all.version = old_version;
+  for (int boots = 0; boots < 2; ++boots) {
+    restart("AB");
+    EXPECT_EQ(all.claim('A', {0, 1, 9}), Claim::kAsking);
+  }
   all.start('C', thirds);
   all.run(500ms);
   EXPECT_EQ(all['A'].seats.claim(), Claim::kWon);
+}
+
+TEST_F(SeatsTest, NorIfItHasAnEarlierRecord) {  // bug 1170
+  all.kill('C');
+  --all.record.revision;
+  restart("AB");
+  EXPECT_EQ(all.claim('A', {0, 1, 9}), Claim::kAsking);
+}
+
+TEST_F(SeatsTest, ArbiterThatWentBackWhileThePairLivedIsNoObstacleLater) {
+  all.run(10s);
+  all.version = 1;
+  all['A'].seats.doubt_arbiter();
+  all.run(600ms);
+  all.kill('C');
+  restart("AB");
+  EXPECT_EQ(all.claim('A', {0, 1, 9}), Claim::kWon);
+}
+
+TEST_F(SeatsTest, LivingPrimaryThatHasSeenItGoBackGetsNoVoteOfARestartedKeeper) {
+  leave_b_behind();
+  all.start('C', all['C'].disk);
+  all['A'].seats.doubt_arbiter();
+  all.run(100ms);
+  EXPECT_EQ(all.claim('A', kGuestOfEpoch2), Claim::kAsking);
+  all.start('A', all['A'].disk);
+  restart("C");
+  EXPECT_EQ(all.claim('A', kCommit), Claim::kAsking) << "and its disk remembers";
+}
+
+TEST_F(SeatsTest, RestartedSeatsElectNoLessThanTheSilentPrimaryWasHeardToHave) {
+  const store::KeeperStatus old_disk = all['C'].disk;
+  leave_b_behind();
+  all.heal();
+  all.start('A', all['A'].disk);
+  all['A'].standing = {.log = kCommit, .offer = kCommit};
+  all.start('B', all['B'].disk);
+  all.start('C', old_disk);
+  all.run(500ms);
+  all.kill('A');
+  all.run(500ms);
+  EXPECT_EQ(all.claim('B', {0, 1, 9}), Claim::kAsking);
+  EXPECT_FALSE(all['C'].seats.has_promised_later());
+}
+
+TEST_F(SeatsTest, OneThatCannotLoadItsLastCommitKeepsNobodyWaiting) {
+  all.run(1s);
+  for (char name : {'A', 'B', 'C'}) all.start(name, all[name].disk);
+  all['A'].standing = {.log = {0, 1, 10}, .offer = {0, 1, 10}};
+  all.run(500ms);
+  ASSERT_EQ(all.claim('B', {0, 1, 9}), Claim::kAsking);
+  all['A'].standing.offer = {};
+  all.run(100ms);
+  EXPECT_EQ(all['B'].seats.claim(), Claim::kWon);
+}
+
+TEST_F(SeatsTest, ButItsDiskStillShowsWhatWasCleared) {
+  const store::KeeperStatus old_disk = all['C'].disk;
+  leave_b_behind();
+  all.run(600ms);
+  all.heal();
+  all.start('C', old_disk);
+  restart("AB");
+  EXPECT_EQ(all.claim('B', {0, 1, 9}), Claim::kStale);
+}
+
+TEST_F(SeatsTest, KeeperIsNotHeardUntilItHasReadItsDisk) {
+  leave_b_behind();
+  const store::KeeperStatus disk = all['C'].disk;
+  all.heal();
+  all.start('C', {});
+  restart("AB");
+  all.run(30s);
+  EXPECT_FALSE(all['A'].stance().may_vote() || all['B'].stance().may_vote());
+  all['C'].disk = disk;
+  all.run(100ms);
+  EXPECT_EQ(all.claim('A', {0, 2, 1}), Claim::kStale);
+  EXPECT_EQ(all.claim('A', kCommit), Claim::kWon);
+}
+
+TEST_F(SeatsTest, OneWhoseDiskKeepsGivingErrorsHasLostIt) {
+  leave_b_behind();
+  all.heal();
+  all.start('C', {.trouble = "Input/output error"});
+  restart("AB");
+  EXPECT_FALSE(all['A'].stance().may_vote());
+  all.run(2s);
+  EXPECT_EQ(all.claim('A', kCommit), Claim::kWon);
+}
+
+TEST_F(SeatsTest, ThirdSeatsDiskIsAQuarterOfASecondBehindAtMost) {  // bug 211
+  for (uint64_t batch = 1; batch < 10; ++batch) {
+    all['A'].seats.note_cleared({0, 1, batch});
+    all.run(250ms);
+    EXPECT_EQ(decode_oath(all['C'].disk.promise.value().text).value().floor.batch, batch);
+  }
 }
 
 TEST_F(SeatsTest, WipedMachineHasNoSeatWithoutTheConsentOfBothOthers) {
@@ -221,6 +351,82 @@ TEST_F(SeatsTest, SeatThatWasGivenAwayFindsNoSecond) {
   EXPECT_EQ(all['C'].stance().is_seated, 0);
   all.kill('A');
   EXPECT_EQ(all.claim('B', kGuestOfEpoch1), Claim::kAsking);
+}
+
+// D has joined A, and is about to be given B's seat.
+class FourthMachineTest : public SeatsTest {
+ protected:
+  void SetUp() override {
+    leave_b_behind();
+    all.heal();
+    all.reads_record = true;
+    all.start('D');
+    all['D'].standing = {.place = Place::kJoiner, .guest = {0, 2, 0}};
+    all.run(500ms);
+    ASSERT_TRUE(is_listed("B")) << "until D's disk is whole";
+    all['D'].standing.log = kCommit;
+  }
+  bool is_listed(const std::string& name) const {
+    return std::ranges::count(all.record.seats, name, &Seat::name) != 0;
+  }
+  void kill_once_written(char name) {
+    for (int each = 0; each < 100 && !is_listed("D"); ++each) all.run(1ms);
+    ASSERT_FALSE(is_listed("B"));
+    all.kill(name);
+    all.run(500ms);
+  }
+};
+
+TEST_F(FourthMachineTest, SeatChangesHandsThoughThePrimaryDiesOfIt) {
+  all['A'].promise_held = true;
+  kill_once_written('A');
+  EXPECT_EQ(all.claim('D', kCommit), Claim::kWon);
+}
+
+TEST_F(FourthMachineTest, OrTheKeeper) {
+  all['C'].promise_held = true;
+  kill_once_written('C');
+  EXPECT_TRUE(all['A'].seats.counts("D"));
+}
+
+TEST_F(FourthMachineTest, ButNotUntilItsPredecessorsDiskSaysSo) {
+  all['A'].promise_held = all['B'].promise_held = true;
+  kill_once_written('A');
+  EXPECT_EQ(all['D'].stance().is_seated, 0);
+}
+
+TEST_F(FourthMachineTest, NewcomerElectsNoLessThanItsPredecessorKept) {
+  all['A'].promise_held = true;
+  all['B'].disk.holding.reach = store::Reach::only({0, 2, 12});
+  kill_once_written('A');
+  ASSERT_EQ(all['D'].stance().is_seated, 1);
+  EXPECT_EQ(all.claim('D', kCommit), Claim::kStale);
+}
+
+TEST_F(FourthMachineTest, NorDoesItBackAnEpochThatItsPredecessorHasHelpedToEnd) {
+  all['D'].standing.log = {};
+  all.cut('A', 'B');
+  all.cut('A', 'C');
+  all.cut('A', 'D');
+  all.run(500ms);
+  ASSERT_EQ(all.claim('B', kCommit), Claim::kWon);
+  Seat& seat = *std::ranges::find(all.record.seats, "B", &Seat::name);
+  seat = {"D", "D", all['D'].stance().seat_id, seat.id};
+  ++all.record.revision;
+  all.run(500ms);
+  ASSERT_EQ(all['D'].stance().is_seated, 1);
+  EXPECT_FALSE(all['D'].stance().backs_record());
+  EXPECT_EQ(all.claim('D', kCommit), Claim::kWon);
+}
+
+TEST_F(FourthMachineTest, PredecessorCountsNoMoreOnceTheRecordMayHaveBeenWritten) {
+  all['D'].standing.log = {};
+  std::vector<Seat> seats = all.record.seats;
+  ASSERT_TRUE(all['A'].seats.counts("B"));
+  std::ranges::find(seats, "B", &Seat::name)->id = all['D'].stance().seat_id;
+  all['A'].seats.note_proposed(seats);
+  all.run(100ms);
+  EXPECT_FALSE(all['A'].seats.counts("B"));
 }
 
 TEST_F(SeatsTest, DiskThatIsCopiedToAnotherMachineTakesNoSeatAlong) {
@@ -274,6 +480,15 @@ TEST_F(SeatsTest, RecordNamesTheKeeperThatAColdStartMustHear) {
   all['A'].standing.log = all['B'].standing.log = {0, 1, 9};
   all.run(100ms);
   EXPECT_FALSE(all.record.holders().contains("C"));
+}
+
+TEST_F(SeatsTest, EvenIfThePrimarysOwnDiskCannotSyncTheRecord) {
+  all['A'].promise_held = true;
+  ++all.record.revision;
+  all['A'].seats.learn(all.record);
+  all['C'].disk.holding.reach = store::Reach::only({0, 1, 9});
+  all.run(100ms);
+  EXPECT_TRUE(all.record.holders().contains("C"));
 }
 
 TEST_F(SeatsTest, ProcessThatIsEchoedWhatItNeverSentHasGoneBack) {

@@ -27,6 +27,25 @@ bool Table::all_others_are_vacant() const {
                              [&](const Seat& seat) { return is_own(seat) || is_vacant(seat); });
 }
 
+bool Table::has_heard(const std::string& name) const {
+  const Acquaintance* one = acquaintances.named(name);
+  return name == own.name || (one != nullptr && one->first_commit);
+}
+
+const Seat* Table::may_have_more_than(const store::Position& state) const {
+  for (const Seat& seat : record.seats) {
+    const Acquaintance* one = acquaintances.named(seat.name);
+    if (one == nullptr || !one->first_commit || *one->first_commit <= state) continue;
+    const Word& word = one->word.value();
+    const bool has_no_more = word.stance.place == Place::kNone && word.stance.is_undecided == 0 &&
+                             std::max(word.stock.offer, word.stock.tail.last()) <= state;
+    if (!has_no_more && word.stance.record.lineage == record.lineage &&
+        one->first_commit->restoration == record.restoration)
+      return &seat;
+  }
+  return nullptr;
+}
+
 // Without storage a backup's guest is its whole copy. But a stored service needs one on a disk.
 bool Table::pair_holds(const store::Position& commit) const {
   const auto holds = [&](const Word* word) {

@@ -22,6 +22,11 @@ struct Table {
   const Word* holder_of(Place place) const;
   // The pair's two stores have come so far, or it has none. False unless both are heard.
   bool pair_holds(const store::Position& commit) const;
+  // Since this process began, and after it had looked at its disk.
+  bool has_heard(const std::string& name) const;
+  // A seat that had a later commit when this process first heard it, and has not said since that it
+  // can't bring that back. Or null.
+  const Seat* may_have_more_than(const store::Position& state) const;
   // No state below this may go on. A revival has given up what was cleared before it.
   store::Position floor() const {
     return own.stock.floor.restoration == record.restoration ? own.stock.floor : store::Position{};

@@ -10,11 +10,12 @@ constexpr Duration kThirdChoosesWithin = 150ms;
 
 bool is_safe(const Table& table, const Stance& theirs) {
   const Stance& ours = table.own.stance;
-  return may_elect_together(ours, theirs) && table.lists(theirs.seat_id) &&
+  return ours.may_vote() && theirs.may_vote() && table.lists(theirs.seat_id) &&
          theirs.claim.restoration == table.record.restoration &&
          theirs.claim.term() > ours.promised.term() &&
          theirs.claim.epoch >= first_free_epoch(table, theirs.claim.claimant) &&
          theirs.claimed_state >= std::max(table.own.stock.furthest(), table.floor()) &&
+         table.may_have_more_than(theirs.claimed_state) == nullptr &&
          // Its disk's word would clear that primary's commits after the vote.
          (ours.place != Place::kJoiner || theirs.place == Place::kPrimary) &&
          (ours.is_undecided == 0 || theirs.is_replica());
@@ -54,22 +55,25 @@ bool has_only_disk(const Table& table) {
          std::ranges::all_of(record.seats, lacks_storage);
 }
 
-}  // namespace
-
-bool may_elect_together(const Stance& one, const Stance& other) {
-  const auto knows = [](const Stance& seat) {
-    return seat.memory == Memory::kSure || seat.is_replica();
-  };
-  return one.may_vote() && other.may_vote() && (knows(one) || knows(other));
+// It may be for a claim that this seat has voted for, and forgotten.
+bool hears_of_later_epoch(const Table& table) {
+  const Stance& ours = table.own.stance;
+  return std::ranges::any_of(table.record.seats, [&](const Seat& seat) {
+    const Acquaintance* one = table.acquaintances.named(seat.name);
+    if (one == nullptr || one->word->stance.record.lineage != ours.record.lineage) return false;
+    const Ballot latest =
+        std::ranges::max(one->word->stance.promised, one->word->stance.claim, {}, &Ballot::term);
+    return latest.is_beyond(ours.record) && latest.term() > ours.promised.term();
+  });
 }
 
-Memory memory_by_hearing(const Table& table) {
+}  // namespace
+
+Memory memory_by_hearing(const Table& table, bool arbiter_agrees) {
   const Record& record = table.record;
-  const auto has_heard = [&](const std::string& name) {
-    return name == table.own.name || table.acquaintances.named(name) != nullptr;
-  };
+  const auto has_heard = [&](const std::string& name) { return table.has_heard(name); };
   if (std::ranges::all_of(record.seats, has_heard, &Seat::name) && has_heard(record.primary.name))
-    return Memory::kSure;
+    return hears_of_later_epoch(table) ? Memory::kCold : Memory::kSure;
   // A primary that has lived on knows all that its keeper could tell.
   const Acquaintance* primary = table.acquaintances.named(record.primary.name);
   const bool has_lived_on = primary != nullptr && primary->word->stance.place == Place::kPrimary;
@@ -78,7 +82,11 @@ Memory memory_by_hearing(const Table& table) {
                                  std::ranges::all_of(record.seats, [&](const Seat& seat) {
                                    return !seat.keeps || has_lived_on || has_heard(seat.name);
                                  });
-  return has_heard_holders ? Memory::kCold : Memory::kInDoubt;
+  const bool is_doubted = std::ranges::any_of(record.seats, [&](const Seat& seat) {
+    const Word* word = table.is_own(seat) ? &table.own : table.sitting_in(seat);
+    return word != nullptr && word->stance.doubts_arbiter != 0;
+  });
+  return has_heard_holders && arbiter_agrees && !is_doubted ? Memory::kCold : Memory::kInDoubt;
 }
 
 uint64_t first_free_epoch(const Table& table, uint64_t claimant) {
@@ -122,6 +130,7 @@ bool needs_vote(const Table& table) {
 
 const Word* find_voter(const Table& table) {
   const Stance& ours = table.own.stance;
+  if (table.may_have_more_than(ours.claimed_state) != nullptr) return nullptr;
   for (const Seat& seat : table.record.seats) {
     const Word* voter = table.sitting_in(seat);
     if (voter != nullptr && voter->stance.may_vote() &&

@@ -19,11 +19,10 @@ inline constexpr Duration kClaimantsTurn = 600ms;
 // rests on that, but one machine at a time should have the service's address.
 inline constexpr Duration kBackingLasts = 400ms;
 
-// Two seats that have both been restarted wait for the third. One of their disks may have gone back
-// together with the arbiter, and then nobody else knows of the epoch that it has forgotten.
-bool may_elect_together(const Stance& one, const Stance& other);
-// By those that this machine has heard since its start, in whatever life.
-Memory memory_by_hearing(const Table& table);
+// By those that this machine has heard since its start, in whatever life. It takes both other
+// seats, or for a cold start the record's holders and an arbiter that has not been seen to have
+// gone back. journal/a-cold-start-without-the-third-seat.md
+Memory memory_by_hearing(const Table& table, bool arbiter_agrees);
 // The least epoch that no seat is known to have promised to anybody but that claimant.
 uint64_t first_free_epoch(const Table& table, uint64_t claimant);
 

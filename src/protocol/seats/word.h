@@ -46,10 +46,11 @@ enum class Place : uint8_t { kNone, kStandby, kJoiner, kBackup, kPrimary };
 // A seat can't tell whether its disk has been put back, and so with it the promises.
 enum class Memory : uint8_t {
   kInDoubt,
-  // Since its start it has heard the record's holders. It may vote, since the arbiter lets only
-  // one claim follow a record. But until one has, a claim that it has forgotten still could.
+  // It may vote, since the arbiter lets only one claim follow a record. But until one has, a claim
+  // that it has forgotten still could. See memory_by_hearing().
   kCold,
-  kSure,  // it has heard both other seats, been seated, or seen an epoch begin on its promise
+  kSure,  // it has heard so from both other seats, been seated, or seen an epoch begin on its
+          // promise
 };
 
 // Any change of this is told at once.
@@ -62,8 +63,9 @@ struct Stance {
   }
   bool operator==(const Stance&) const = default;
 
-  uint64_t seat_id = 0;  // 0 until it has read its disk
-  Stamp record;          // the latest that it knows
+  uint64_t seat_id = 0;    // 0 until it has read its disk
+  uint64_t former_id = 0;  // its disk says that it has given up that seat
+  Stamp record;            // the latest that it knows
   Stamp synced_record;
   Ballot promised;
   Ballot synced_promise;
@@ -75,12 +77,13 @@ struct Stance {
   uint8_t can_write = 0;
   uint8_t runs_guest = 0;
   uint8_t is_stalled = 0;    // a primary whose output is not leaving
-  uint8_t is_undecided = 0;  // it has yet to see what its store holds
+  uint8_t is_undecided = 0;  // it has yet to see what its disk holds
   uint8_t claim_has_vote = 0;
   uint8_t stores = 0;
   uint8_t is_leaving = 0;
-  uint8_t hears_replica = 0;  // of its record, that is well
-  std::array<uint8_t, 5> unused{};
+  uint8_t hears_replica = 0;   // of its record, that is well
+  uint8_t doubts_arbiter = 0;  // it has seen that go back, and no seat has backed it since
+  std::array<uint8_t, 4> unused{};
 };
 
 // What it holds. A position of zeros is nothing.
