@@ -127,8 +127,7 @@ Not run at all: backoff, bad_input, both_hear, bulk, changed_settings, clock, co
 |---|---|
 | `test_archives`: one that has been put back to an older copy | **A wrong result.** With every machine stopped, `save` can't learn how far the disk should have come, and saves an old store without a word. The confirmation of a stop could carry the floor. |
 | `test_input_log`: a disk whose log has been put back | **Lost answers,** with the other disk wiped too. The floor doesn't cover logged input, as etcd's notices did. |
-| `test_late_disks`: an earlier spare, and the restoration of a lost record | **An old state served** with one disk put back, etcd rolled back or wiped, and the third seat late. Two restarted seats now wait for the third. Their sibling passed after that, and these two ran out of time on a swamped machine. |
-| `test_power_cuts`: the next start needs no spare | That wait has no exception for a clean stop. |
+| `test_late_disks`: an earlier spare, and the restoration of a lost record | **An old state served** with one disk put back, etcd rolled back or wiped, and the third seat late. Two restarted seats now [wait for the third if etcd has gone back](a-cold-start-without-the-third-seat.md). |
 | `test_power_cuts`: a spare without storage | Two replicas without storage answer while the only machine with a disk is away. They used to wait for it. |
 | `test_bad_disks`: syncs that fail; one that hangs | A machine that can't write its promise is chosen to recover, and the other waits for it for ever. A disk that hangs holds a recovery up for 14 s. |
 | `test_pair_rule`: two with a slow card | The sick machine is taken as the joiner ahead of a sound one. |
@@ -141,6 +140,5 @@ saving during compactions, and logins to etcd. The five tests of a failure in tw
 
 **Not built**
 
-- `create` still refuses an etcd that hides its members, though nothing asks them any more.
 - Several tests of deleted mechanisms were rewritten to judge what clients are told, and have yet to be reviewed: in `test_arbiter`, `test_old_states`, `test_late_disks`, `test_disks_without_record`, `test_power_cuts`, `test_pair_rule`,
   `test_faults_silence`, `test_restart` and `test_upkeep`.

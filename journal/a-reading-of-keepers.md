@@ -65,6 +65,8 @@ Its aim, `tests/sim/aims/late_enrolment.script`, is still there, and no test use
 
 ### 5. A seat that changes hands leaves one seat, if the primary dies
 
+**Closed,** with its less sure part, though not by the fix below: [the predecessor may consent](a-seat-changes-hands-without-the-primary.md).
+
 `seats/seating.cc:57`, `:139`, `seats/seats.cc:135`. Sure. It takes a fourth machine, so a spare beside a keeper, or a fleet.
 
 1. The seats are P, L and K. P has put L out, and S has caught up. P writes a record with S in L's seat.
@@ -79,6 +81,8 @@ The model can't see it: `spec/seats.pml:314` checks `two_sound_machines_can_serv
 Less sure: `is_twin()` holds from a joiner's first install, before its disk has a checkpoint. L's disk may then be the tail's only other base, and an unseated machine offers nothing (`roles/recovery.cc:306`). The seat should move only once the joiner's disk is whole.
 
 ## An old state serves
+
+**All three are closed:** [the cold start's entry](a-cold-start-without-the-third-seat.md#three-ways-in-which-hearing-was-not-enough) says how, and why not by the fixes below.
 
 ### 6. A restarted seat doesn't take up the promises that it hears
 
@@ -123,7 +127,7 @@ Words go out from the start, with no seat, floor or tail. "Heard" goes by the na
 
 | rule | in the code |
 |---|---|
-| A restarted seat takes the latest promise and commit from what it hears | **No:** 6, 7 and 8 |
+| A restarted seat takes the latest promise and commit from what it hears | Yes, since 6, 7 and 8 were closed |
 | It keeps nothing until then | The store's keeper takes any commit of its fence. Only the primary's last word of it stops that from counting, and the 400 ms of backing. No trail found |
 | Without the third, only a new epoch, and only with the record's holders | Yes, and stricter |
 | A vote leaves both with the later floor | With the cleared floor, and not the last commit, as is listed |

@@ -1,6 +1,8 @@
 # Bug 1021: with storage, a takeover beside a slow etcd stalled clients for 3 to 5 s
 
-**Open again.** The mark that is described here caused [bug 998](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md), and [was undone](#undone).
+**Closed by [seats](three-seats.md#the-bugs-that-this-closes).** What follows is of the design before them.
+
+The mark that is described here caused [bug 998](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md), and [was undone](#undone).
 
 Found by: `./run test --stored`, in `SlowEtcd.test_a_takeover_uses_answers_that_come_a_little_late`, where each call takes 330 ms.
 

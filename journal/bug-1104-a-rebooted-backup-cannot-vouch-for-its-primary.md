@@ -1,6 +1,8 @@
 # Bug 1104: a backup that has rebooted can't vouch for its primary
 
-Found by: outside testing. It is open.
+**Closed by [seats](three-seats.md#the-bugs-that-this-closes).** What follows is of the design before them.
+
+Found by: outside testing.
 
 **How it shows.** etcd dies, the backup's machine reboots, and etcd comes back empty. The primary lives, but `abreast restore-record` refuses on both, and advises `--revive`, which resets every connection. No data is lost.
 With storage, the tester killed the primary too, and plain `restore-record` then brought everything back from the disks, with its connections. That doesn't help with `when_alone = "pause"` if the backup was down first.

@@ -1,6 +1,8 @@
 # Bug 1170: any spare's word ended the wait for the pair's own
 
-**Open.** Found by: outside testing, of the fix of [bug 1100](bug-1100-etcd-had-forgotten-the-spare-too.md).
+**Closed by [seats](three-seats.md#the-bugs-that-this-closes).** What follows is of the design before them.
+
+Found by: outside testing, of the fix of [bug 1100](bug-1100-etcd-had-forgotten-the-spare-too.md).
 
 **How it showed.** As that bug, but the spare that had the later state had replaced another. After the power cut the earlier one booted, and an old disk served: a client had been told 411, and the next got 362.
 

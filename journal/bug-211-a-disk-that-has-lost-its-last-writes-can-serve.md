@@ -1,5 +1,7 @@
 # Bug 211: a disk that has lost its last writes can serve
 
+**What is left of this is [a limit](a-cold-start-without-the-third-seat.md#what-is-left-is-a-limit).** What follows is of the design before them.
+
 Found by: an independent check of the promises.
 
 **How it showed.** Every machine lost power. One replica's disk had lost synced writes, or was put back to a copy, and the other's machine was over 4 s late. The first disk served, and confirmed answers were lost.

@@ -1,5 +1,7 @@
 # Bug 29: a copy of a lone primary served its old state
 
+**Closed by [seats](three-seats.md#the-bugs-that-this-closes),** but for their limit of a machine that hears nobody who knows better. What follows is of the design before them.
+
 Found by: outside testing.
 
 **How it showed.** By reading. A virtual machine that is reverted or cloned keeps its incarnation and its clocks, so it sees no gap.

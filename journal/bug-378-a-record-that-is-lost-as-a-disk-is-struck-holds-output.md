@@ -1,5 +1,7 @@
 # Bug 378: a record that is lost as a disk is struck holds output
 
+**Closed by [seats](three-seats.md#the-bugs-that-this-closes).** What follows is of the design before them.
+
 Found by: the simulator, in 1 of about 100,000 fresh seeds.
 
 **How it shows.** The primary asks etcd to strike its backup's slow disk, and etcd is emptied 3 ms later. Output is then held for over 1 s.

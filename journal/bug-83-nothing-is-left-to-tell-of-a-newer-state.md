@@ -1,5 +1,7 @@
 # Bug 83: an old state comes back when nothing is left to tell of the newer
 
+**Closed by [seats](three-seats.md#the-bugs-that-this-closes).** What follows is of the design before them.
+
 Found by: outside testing.
 
 **How it shows.** A backup is paused, and its primary goes on alone. The primary dies or is cut off from everything, and all of etcd is then put back to a snapshot from just before it went alone. The backup wakes, takes over, and serves a state that clients have seen overtaken.

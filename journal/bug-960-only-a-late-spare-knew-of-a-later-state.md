@@ -1,5 +1,7 @@
 # Bug 960: an old disk served, though a spare that was only late had a later state
 
+**Closed by [seats](three-seats.md#the-bugs-that-this-closes).** What follows is of the design before them.
+
 Found by: outside testing.
 
 **How it showed.** The primary died, and its backup's disk failed at the same moment. The backup paired with the spare, and answered on that machine's disk alone. Then the power failed, etcd was wiped, and the spare came back late.

@@ -1,5 +1,7 @@
 # Bug 997: a stopped service waits for its spare
 
+[A cold start](a-cold-start-without-the-third-seat.md) now needs no third seat. What follows is of the design before them.
+
 Found by: outside testing, of the fix of [bug 960](bug-960-only-a-late-spare-knew-of-a-later-state.md).
 
 **How it showed.** After `abreast stop`, both replicas' machines and etcd came back with sound disks, and the spare's did not. The service stayed down in 5 of 12 stops, against 0 of 3 before that fix. It said that etcd lacked its last moments.

@@ -46,7 +46,7 @@ The code seats a newcomer with a floor, and not with a first commit, which needs
 ## What stays a limit
 
 The keeper and etcd may be on one machine, and go back together. If the snapshot is from a time when the keeper kept for P, and B has since served from that tail, then P and the keeper see exactly what they would if B were dead.
-To refuse that would mean never going on with two seats after the keeper has restarted. The two `limit_` tests show it.
+To refuse that would mean never going on with two seats after the keeper has restarted. But P can see that etcd has forgotten its writes, which [leaves only a snapshot of its last moment](a-cold-start-without-the-third-seat.md). The two `limit_` tests show what is left.
 
 ## Not modelled
 

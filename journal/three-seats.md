@@ -26,7 +26,7 @@ the model.
 | Two seats put a lost record back by themselves | `restore-record` | The command only repeated what the pair could prove. `restoration` now counts revivals alone |
 | A replica votes only if the third seat can't, or hasn't within 150 ms | Always at once | Otherwise the replica that can't reach the third seat may win |
 
-The floor also replaces the notices of how far each disk had come: the third seat syncs it once a second.
+The floor also replaces the notices of how far each disk had come: the third seat syncs it five times a second.
 
 ## What the first drafts had wrong
 
@@ -51,7 +51,7 @@ The model found the first five, and the simulator and the real programs the rest
   500 below that floor for ever, so a disk is judged by the end of its log.
 - Two restarted seats went on without the third, once they had heard the record's holders. On the real programs, one
   disk and etcd put back together then served an old state, where the last release had waited (bugs 960 and 1170).
-  Now they wait for the third, or for `restore-record --without-silent`.
+  They then waited for the third, and now do so [only if etcd has gone back](a-cold-start-without-the-third-seat.md).
 
 ## Where it goes beyond the rule of two
 
@@ -61,21 +61,33 @@ over an etcd that is behind.
 
 ## Limits
 
-- A seat's disk and etcd go back together beside a stale replica that has lived on, while the only machine that knows
-  better is silent.
-- A machine is put back with its memory, and hears none of those who heard it last.
+- One holder of an answer goes back in time, and the other can't be asked: [the cold start's entry](a-cold-start-without-the-third-seat.md#what-is-left-is-a-limit) has the exact cases.
+- A machine is put back with its memory, and hears none of those who heard it last. Both of a pair that are reverted together answer until the third seat's next word, and for good if they are cut off from it.
 - A seat that is listed and not yet taken is lost by a restart. If a second disk is wiped within those
   milliseconds, the service needs an operator (seed 481).
+
+## The bugs that this closes
+
+Each is shown by what clients see.
+
+| bug | test |
+|---|---|
+| 83 | `StaleBackupThatReachesOnlyTheArbiterStaysSilent` and its siblings in [lost_record_test.cc](../src/protocol/roles/lost_record_test.cc); `test_old_states.py` |
+| 29, but for the limit above | `RevertedMachineTest`, in the same file |
+| 960 and 1170, likewise | The tests of late spares, and of a late keeper, in `test_late_disks.py` |
+| 378 | The scripts `record_lost_as_disk_is_struck` and `record_lost_while_one_disk_counts` |
+| 1021 | `SlowEtcd.test_and_is_in_time_with_storage_too` |
+| 1104 and 1140 | `OrAsItsBackupRebootedInAnOutage` and `OrAsItsBackupStoodStillJustAfterAShortOne` |
+
+Bug 142 stays. The study had ended it by taking etcd out of a takeover. Here etcd is still the arbiter, so a pair that is waiting for its login can't take over, and rightly says so.
+
+`src/io/etcd` lost its look at etcd's log, its inspections, pings, tallies and side keys. Commands still ask each endpoint what it recalls, since a member that has strayed may be all that knows of a living replica.
+`KeptRecord` stays too: without storage it is all that a restarted machine remembers.
 
 ## What is left
 
 - **`abreast save` can save an old state, which the last release refused.** After `abreast stop` no machine runs to give the floor, so a store that
   was put back passes (`test_nor_is_one_that_has_been_put_back_to_an_older_copy`, red). The stop's confirmation in etcd could carry it.
-- The third seat syncs its floor once a second. One disk wiped and the other put back by less than that is not seen,
-  where the notices in etcd lagged by 250 ms.
-- After a clean stop, a start without the third seat waits for it or for an operator. The last release did not (bug 997).
 - A backup whose disk has long hung keeps a recovery waiting for up to 20 s (`DeadDisks.test_nor_one_that_hangs`, red).
-- `src/io/etcd` still has `EtcdLog`, inspections, pings, tallies and side keys, which no replica asks for any more.
-  `KeptRecord` stays: without storage it is all that a restarted machine remembers.
-- The simulator has no fault that puts a machine back with its memory, and no record without seats.
+- The simulator has no fault that puts a machine back with its memory, and no record without seats. `RevertedMachineTest` does the first with real `Node`s.
 - Two wiped seats beside one that has only its disk or its tail need `--revive`, though that may have everything.

@@ -28,7 +28,7 @@ ScriptedEnvironment::ScriptedEnvironment(replica::Settings settings, uint32_t se
     : gateway(settings.probed_gateway),
       name_(settings.name.at(0)),
       random_(seed),
-      arbiter_(arbiter),
+      arbiter_(&arbiter),
       kept_record_(std::move(kept_record)),
       now_(now) {
   node_.emplace(*this, std::move(settings), now);
@@ -48,7 +48,7 @@ void ScriptedEnvironment::step(Time now, ScriptedEnvironment* other) {
   if (guest_) step_guest();
   if (failure) return;
   for (const replica::ArbiterRequest& request : std::exchange(requests, {})) {
-    ScriptedArbiter& arbiter = stray_arbiter ? *stray_arbiter : arbiter_;
+    ScriptedArbiter& arbiter = stray_arbiter ? *stray_arbiter : *arbiter_;
     const replica::ArbiterReply unknown{.id = request.id, .error = "no route"};
     node_->on_arbiter_reply(arbiter_cut ? unknown : arbiter.answer(request));
   }
@@ -93,6 +93,7 @@ void ScriptedEnvironment::step_seat() {
     return;
   }
   store::Holding& holding = keeper->keeping_.holding;
+  if (*unkept_ < holding.last()) return;
   if (kept_.kept == store::Position{} || holding.is_empty())
     holding.reach = store::Reach::only(anchor_);
   kept_.kept = *std::exchange(unkept_, std::nullopt);

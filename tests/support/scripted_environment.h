@@ -22,6 +22,8 @@ class ScriptedEnvironment : public replica::Environment {
   // One round of a driver. `other` is the machine that a dial would reach, if any.
   void step(Time now, ScriptedEnvironment* other);
 
+  void move_to(ScriptedArbiter& arbiter) { arbiter_ = &arbiter; }
+
   replica::Node& node() { return *node_; }
   replica::Status status() const { return node_->status(); }
   EchoGuest& guest() { return *guest_; }
@@ -195,7 +197,7 @@ class ScriptedEnvironment : public replica::Environment {
 
   char name_;
   std::minstd_rand random_;
-  ScriptedArbiter& arbiter_;
+  ScriptedArbiter* arbiter_;
   std::string kept_record_;
   Time now_;
   Time frames_leave_at_ = Time::min();

@@ -22,6 +22,15 @@ void ScriptedPair::restart(char name) {
   machine = std::make_unique<ScriptedEnvironment>(settings, ++boots_, arbiter, now_,
                                                   machine ? machine->kept_record() : "");
   delivered_.at(name - 'A') = 0;
+  clock_lags_.at(name - 'A') = {};
+}
+
+void ScriptedPair::revert(char name, ScriptedPair& past) {
+  const size_t index = name - 'A';
+  machines_.at(index) = std::move(past.machines_.at(index));
+  machines_[index]->move_to(arbiter);
+  delivered_[index] = machines_[index]->frames_out.size();
+  clock_lags_[index] = now_ - past.now_;
 }
 
 void ScriptedPair::step() {
@@ -31,7 +40,7 @@ void ScriptedPair::step() {
     ScriptedEnvironment& one = *machines_[i];
     ScriptedEnvironment* keeper = reached_from(i, one.keeper_address);
     one.keeper = keeper != nullptr && !keeper->frozen ? keeper : nullptr;
-    one.step(now_, i == kKeeper ? nullptr : machines_[1 - i].get());
+    one.step(now_ - clock_lags_[i], i == kKeeper ? nullptr : machines_[1 - i].get());
     for (auto& [address, word] : std::exchange(one.words_out, {})) {
       if (ScriptedEnvironment* to = reached_from(i, address)) to->words_in.push_back(word);
     }

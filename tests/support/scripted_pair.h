@@ -25,6 +25,9 @@ class ScriptedPair {
   ScriptedEnvironment& machine(char name) { return *machines_.at(name - 'A'); }
   void kill(char name) { machines_.at(name - 'A').reset(); }
   void restart(char name);
+  // Puts it back to an earlier moment, with its memory and its clocks. `past` has been given all
+  // that this pair was until then, and may not run again.
+  void revert(char name, ScriptedPair& past);
 
   void run(Duration time);
   // False if `limit` passed first.
@@ -56,6 +59,7 @@ class ScriptedPair {
   uint32_t boots_ = 0;
   std::array<std::unique_ptr<ScriptedEnvironment>, 3> machines_;
   std::array<size_t, 3> delivered_{};
+  std::array<Duration, 3> clock_lags_{};
   std::map<wire::Tuple, Client> clients_;
 };
 

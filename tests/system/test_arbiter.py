@@ -165,10 +165,8 @@ class SlowEtcd(FaultTest):
     def test_a_takeover_uses_answers_that_come_a_little_late(self):
         self.take_over_with_late_answers(self.start_lab(storage="none"))
 
-    def test_and_is_in_time_with_storage_too(self):
-        lab = self.start_lab(storage=None)
-        with self.known_bug(1021):
-            self.take_over_with_late_answers(lab)
+    def test_and_is_in_time_with_storage_too(self):  # bug 1021
+        self.take_over_with_late_answers(self.start_lab(storage=None))
 
     def test_a_primary_hands_over_though_etcd_takes_longer_than_the_peers_timeout(self):
         lab = self.start_lab()

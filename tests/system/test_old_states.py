@@ -332,12 +332,16 @@ class Commands(CounterTest):
         self.assertEqual(count(client), 1)
 
     def test_create_waits_for_the_living_to_reach_an_etcd_that_has_just_come_back_empty(self):
-        lab, _ = self.start_counter(spares=1, routed=True, set=["arbiter.touch_ms=3000"])
+        lab, client = self.start_counter(spares=1, routed=True, set=["arbiter.touch_ms=3000"])
+        self.assertEqual(count(client), 1)
         [spare] = [name for name, its in lab.status()["machines"].items() if its["role"] == "spare"]
         lab.stop(spare)
         lab.fault(f"wipe {spare}")
         lab.fault("wipe arbiter")
-        self.assert_refused(lab.abreast(spare, "create", "--yes"), "is not lost")
+        refusal = lab.abreast(spare, "create", "--yes")
+        self.assertEqual(refusal.returncode, 1)
+        self.assertRegex(refusal.stderr, "is not lost|has a record already")
+        self.assertEqual(count(client), 2)
 
     def test_create_finds_a_lone_primary_that_has_lost_only_etcd(self):
         lab, _ = self.start_counter()

@@ -61,11 +61,45 @@ TEST_P(LostRecordTest, BackupTakesOverThoughTheRecordWasLostAsItsPrimaryDied) {
   EXPECT_EQ(ask("?"), "B");
 }
 
+TEST_P(LostRecordTest, AlsoIfItWasOutOfTouchAndTheKeeperHadVotedForThatPrimary) {
+  b().frozen = true;
+  isolate(b());
+  a().promise_held = true;
+  pair.run(1s);
+  pair.kill('A');
+  pair.arbiter = {};
+  pair.run(3s);
+  b().frozen = false;
+  isolate(b(), false);
+  EXPECT_TRUE(serves_within('B', 2s));
+}
+
 TEST_P(LostRecordTest, PrimaryGoesOnThoughTheRecordWasLostAsItsBackupDied) {
   pair.kill('B');
   forget();
   send("?");
   EXPECT_TRUE(receives_within("A", 300ms));
+}
+
+TEST_P(LostRecordTest, OrAsItsBackupRebootedInAnOutage) {  // bug 1104
+  a().arbiter_cut = b().arbiter_cut = keeper().arbiter_cut = true;
+  pair.run(2s);
+  pair.restart('B');
+  b().arbiter_cut = true;
+  pair.run(2s);
+  forget();
+  a().arbiter_cut = b().arbiter_cut = keeper().arbiter_cut = false;
+  EXPECT_EQ(ask("?"), "A");
+  EXPECT_TRUE(pair.run_until_protected());
+}
+
+TEST_P(LostRecordTest, OrAsItsBackupStoodStillJustAfterAShortOne) {  // bug 1140
+  a().arbiter_cut = b().arbiter_cut = keeper().arbiter_cut = true;
+  pair.run(1s);
+  forget();
+  a().arbiter_cut = keeper().arbiter_cut = false;
+  b().frozen = true;
+  EXPECT_EQ(ask("?"), "A");
 }
 
 TEST_P(LostRecordTest, LonePrimaryPutsItsRecordBackWithItsKeepersWord) {
@@ -186,6 +220,67 @@ TEST_P(LostRecordTest, StaleReplicaIsRevivedOnlyOnAnOperatorsWord) {
   ASSERT_TRUE(serves_within('B', 1s));
   EXPECT_EQ(pair.arbiter.record().reason, kRevivedReason);
   EXPECT_EQ(pair.ask(pair.connect(), "?"), "B");
+}
+
+// A virtual machine is reverted to a snapshot with its memory, so its leases have not run out.
+class RevertedMachineTest : public testing::Test {  // bug 29
+ protected:
+  // Clients are told more after the snapshot, which is taken once `prepare` has run.
+  void revert(char name, const std::function<void(support::ScriptedPair&)>& prepare = {}) {
+    for (support::ScriptedPair* each : {&past_, &pair}) {
+      ASSERT_TRUE(each->run_until_protected());
+      client = &each->connect();
+      if (prepare) prepare(*each);
+      ASSERT_EQ(each->ask(*client, "early"), "early");
+    }
+    ASSERT_EQ(pair.ask(*client, "late"), "late");
+    pair.run(3s);
+    pair.revert(name, past_);
+  }
+  // An old state would answer a new client as well as any.
+  std::string who_answers() {
+    support::Client& fresh = pair.connect();
+    return fresh.first ? pair.ask(fresh, "?") : "";
+  }
+
+  support::ScriptedPair pair;
+  support::Client* client = nullptr;
+
+ private:
+  support::ScriptedPair past_;
+};
+
+TEST_F(RevertedMachineTest, PrimaryIsReplacedByItsBackup) {
+  revert('A');
+  pair.run(1s);
+  EXPECT_EQ(pair.ask(*client, "?"), "B");
+  ASSERT_EQ(pair.machine('A').status().role, "backup");
+  pair.kill('B');
+  pair.run(1s);
+  EXPECT_EQ(pair.ask(*client, "?"), "A");
+}
+
+TEST_F(RevertedMachineTest, PrimaryDoesNotGoOnThoughItsBackupHasDied) {
+  revert('A');
+  pair.kill('B');
+  EXPECT_EQ(who_answers(), "");
+  EXPECT_EQ(who_answers(), "");
+}
+
+TEST_F(RevertedMachineTest, NorDoesABackupThoughItsPrimaryHas) {
+  revert('B');
+  pair.kill('A');
+  EXPECT_EQ(who_answers(), "");
+  EXPECT_EQ(who_answers(), "");
+}
+
+TEST_F(RevertedMachineTest, LonePrimaryGivesNoAnswerAtAll) {
+  revert('A', [](support::ScriptedPair& each) {
+    each.kill('B');
+    each.run(1s);
+  });
+  EXPECT_EQ(who_answers(), "");
+  EXPECT_THAT(pair.machine('A').status().note, HasSubstr("has been put back"));
 }
 
 class OtherHistoryTest : public support::PairFixture {
