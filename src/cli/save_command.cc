@@ -9,6 +9,7 @@
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/signs_of_life.h"
+#include "daemon/loop/stop_order.h"
 #include "guest/features.h"
 #include "io/disk/abandoned.h"
 #include "io/disk/open_files.h"
@@ -48,30 +49,58 @@ replica::Record ask_arbiter(const config::Config& config) {
                   names.empty() ? "" : fmt::format(" Run this on {}.", fmt::join(names, " or "))));
 }
 
+replica::Record record_of(const replica::Testimony& witness) {
+  return witness.record.value_or(witness.latest_seen.value_or(replica::Record{}));
+}
+
 struct Evidence {
   replica::Record record;
   store::Position floor;      // the disk must have come so far
   bool replica_runs = false;  // on this machine
 };
 
+// A disk can't show that it is the latest. A living replica knows what was cleared last, and so did
+// those that were stopped. Failing that, whatever another seat holds may have been.
+store::Position floor_by(const config::Config& config, const replica::Record& record,
+                         const std::vector<replica::Testimony>& witnesses) {
+  store::Position floor;
+  store::Position last_commit;
+  bool replica_lives = false;
+  std::set<std::string> silent;
+  for (const replica::Seat& seat : record.seats) silent.insert(seat.name);
+  silent.erase(config.machine.name);
+  for (const replica::Testimony& each : witnesses) {
+    if (record_of(each).lineage != record.lineage) continue;
+    floor = std::max(floor, each.floor);
+    if (each.last_commit.restoration == record.restoration)
+      last_commit = std::max(last_commit, each.last_commit);
+    replica_lives |=
+        each.record && (each.witness == record.primary || each.witness == record.backup);
+    if (!each.is_undecided) silent.erase(each.witness.name);
+  }
+  if (replica_lives || record.seats.empty()) return floor;
+  if (const auto saved = daemon::saved_at_stop(config, record))
+    return std::max(floor, saved->floor);
+  if (silent.empty()) return std::max(floor, last_commit);
+  refuse(fmt::format(
+      "The service is down, and was not ended by `abreast stop`. {} may know of answers that this "
+      "machine's disk lacks, and did not answer. Start the service first.",
+      fmt::join(silent, " or ")));
+}
+
 // The record is read last, so nobody knows of a later one unless the arbiter has forgotten that.
 Evidence gather_evidence(const config::Config& config) {
-  daemon::Census census = daemon::take_census(config);
-  Evidence evidence{ask_arbiter(config), {}, census.own.has_value()};
+  const daemon::Census census = daemon::take_census(config);
+  const replica::Record record = ask_arbiter(config);
+  std::vector<replica::Testimony> witnesses = census.holders;
+  std::ranges::copy(census.spares, std::back_inserter(witnesses));
+  if (census.own) witnesses.push_back(*census.own);
   std::vector<replica::Record> known = census.records();
-  std::ranges::move(census.spares, std::back_inserter(census.holders));
-  if (census.own) census.holders.push_back(*census.own);
-  for (const replica::Testimony& each : census.holders) {
-    const replica::Record theirs =
-        each.record.value_or(each.latest_seen.value_or(replica::Record{}));
-    known.push_back(theirs);
-    if (theirs.lineage == evidence.record.lineage)
-      evidence.floor = std::max(evidence.floor, each.floor);
-  }
+  std::ranges::transform(witnesses, std::back_inserter(known), record_of);
   for (const replica::Record& each : known) {
-    if (each.is_later_than(evidence.record)) refuse(kRolledBack);
+    if (each.is_later_than(record)) refuse(kRolledBack);
   }
-  return evidence;
+  return {record, floor_by(config, record, witnesses), census.own.has_value()};
 }
 
 store::Survey survey_whole(store::Disk& disk, const store::Key& key, uint64_t lineage) {

@@ -67,6 +67,24 @@ std::set<std::string> wait_until_ended(const config::Config& config,
   return left;
 }
 
+// A record without seats lists only disks that have every answer.
+std::string where_it_is_saved(const config::Config& config, const replica::Record& record) {
+  const std::optional<daemon::SavedAtStop> saved = daemon::saved_at_stop(config, record);
+  std::vector<std::string> whole;
+  std::vector<std::string> behind;
+  for (const replica::Disk& disk : record.disks) {
+    if (record.seats.empty()) whole.push_back(disk.machine);
+    if (saved && saved->disks.contains(disk.machine))
+      (saved->disks.at(disk.machine) >= saved->floor ? whole : behind).push_back(disk.machine);
+  }
+  if (whole.empty()) return "The service is saved on its machines' disks. Keep them all.";
+  return fmt::format("The service is saved on {}.{}", fmt::join(whole, " and "),
+                     behind.empty() ? ""
+                                    : fmt::format(" The disk of {} lacks the last answers, which a "
+                                                  "keeper has in its place.",
+                                                  behind.front()));
+}
+
 void stop(const Target& target, bool confirmed) {
   const config::Config config = target.load();
   if (config.in_fleet()) throw Error("A fleet has no storage, so stopping would lose the state.");
@@ -85,11 +103,9 @@ void stop(const Target& target, bool confirmed) {
                     "this again, or end `abreast` there.",
                     fmt::join(left, " and ")));
   }
-  std::vector<std::string> disks;
   const replica::Record last = stored_record(config);
-  for (const replica::Disk& disk : last.disks) disks.push_back(disk.machine);
-  say(fmt::format("The service is saved on {}. {} when `abreast run` starts there.",
-                  fmt::join(disks, " and "),
+  say(fmt::format("{} {} when `abreast run` starts on its machines.",
+                  where_it_is_saved(config, last),
                   daemon::restart_is_ordered(config, last)
                       ? "An order to restart stands, so the server starts anew on its files"
                       : "It carries on"));

@@ -211,6 +211,21 @@ class Archives(FaultTest):
             shutil.copytree(old, folder / "store")
         self.assert_refused(self.abreast(lab, "b", "save"), "has lost checkpoints")
         self.save(lab, "a")
+        # Without a stop, nothing but the other seats can show that.
+        lab.restart(30)
+        for words in ("pause arbiter", "kill b", "kill keeper", "kill-guest a", "resume"):
+            lab.fault(words)
+        self.assert_refused(self.abreast(lab, "a", "save"), "Start the service first")
+
+    def test_nor_one_that_a_keeper_stood_in_for_when_the_service_was_stopped(self):
+        lab, client = self.start_counter()
+        wait_steady(lab)
+        lab.fault("fail-disk b")
+        self.assertEqual(ask(client, "next(numbers)"), 1)
+        self.assertIn("saved on a. The disk of b lacks", lab.output_of("a", "stop", "--yes"))
+        lab.fault("heal")
+        self.assert_refused(self.abreast(lab, "b", "save"), "has lost checkpoints")
+        self.save(lab, "a")
 
     def test_nor_one_that_counts_only_because_etcd_has_been_rolled_back(self):
         lab, client = self.start_counter()

@@ -83,7 +83,9 @@ void Loop::run() {
     read_mailboxes();
     if (stop.received()) node_.leave();
     if (now >= memory_look_at_) look_at_memory(now);
-    if (leaving_ || node_.may_end() || environment_.stop_watch().must_end(now)) return;
+    if (environment_.stop_watch().must_end(now))
+      return environment_.stop_watch().leave_last_word(node_);
+    if (leaving_ || node_.may_end()) return;
     traffic |= intake_.read(now);
     traffic |= link.mounts().read(ready(kMounts), now,
                                   [&](const auto& packet) { node_.on_mount_packet(packet); });

@@ -5,8 +5,11 @@
 
 #include <sstream>
 
+#include "base/json_text.h"
 #include "base/random.h"
 #include "daemon/loop/arbiter.h"
+#include "protocol/membership/record_json.h"
+#include "protocol/roles/node.h"
 
 namespace abreast::daemon {
 namespace {
@@ -22,6 +25,21 @@ constexpr Duration kFreshFor = StopWatch::kEndAfter;
 
 // Beside the record, like a notice, and so open to the same user of etcd. No name has a space.
 std::string order_key(const config::Config& config) { return record_key(config) + "  stop"; }
+
+struct LastWord {
+  uint64_t incarnation = 0;
+  store::Position floor;
+  store::Position disk;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWord, incarnation, floor, disk)
+
+std::string last_words_key(const config::Config& config) { return record_key(config) + "  ended"; }
+
+std::vector<replica::Member> replicas_of(const replica::Record& record) {
+  std::vector<replica::Member> replicas{record.primary};
+  if (record.backup) replicas.push_back(*record.backup);
+  return replicas;
+}
 
 bool applies_to(const std::string& order, const std::optional<replica::Record>& record) {
   uint64_t lineage = 0;
@@ -70,6 +88,37 @@ bool StopWatch::on_reply(uint64_t id, const io::EtcdReply& reply, const replica:
     ends_at_ = now + kEndAfter;
   }
   return true;
+}
+
+void StopWatch::leave_last_word(const replica::Node& node) const {
+  if (node.record() == nullptr) return;
+  for (const replica::Member& each : replicas_of(*node.record())) {
+    if (each.name != config_.machine.name) continue;
+    const LastWord word{each.incarnation, node.seats().floor(), node.standing().log};
+    try {
+      insist(config_,
+             {.key = last_words_key(config_) + " " + each.name,
+              .kind = Kind::kOverwrite,
+              .new_value = json_text(nlohmann::json(word))},
+             {}, kTryEachMember);
+    } catch (const Error& error) {
+      spdlog::warn("`abreast save` will refuse until the service is started. {}", error.what());
+    }
+  }
+}
+
+std::optional<SavedAtStop> saved_at_stop(const config::Config& config,
+                                         const replica::Record& record) {
+  auto words = insist(config, {last_words_key(config), Kind::kReadAround}).listing;
+  SavedAtStop saved;
+  for (const replica::Member& each : replicas_of(record)) {
+    const auto word =
+        replica::parse_json<LastWord>(words[last_words_key(config) + " " + each.name]);
+    if (!word || word->incarnation != each.incarnation) return std::nullopt;
+    saved.floor = std::max(saved.floor, word->floor);
+    saved.disks[each.name] = word->disk;
+  }
+  return saved;
 }
 
 void order_stop(const config::Config& config, const replica::Record& record) {

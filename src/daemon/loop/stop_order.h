@@ -10,6 +10,10 @@
 #include "io/etcd/etcd_worker.h"
 #include "protocol/membership/record.h"
 
+namespace abreast::replica {
+class Node;
+}
+
 namespace abreast::daemon {
 
 // The exit status of a process that was ordered to stop, after which systemd doesn't restart it.
@@ -32,6 +36,8 @@ class StopWatch {
 
   bool is_stopping() const { return ends_at_ != Time::max(); }
   bool must_end(Time now) const { return now >= ends_at_; }
+  // For a machine that will release no more: see SavedAtStop. It waits for etcd, but not for long.
+  void leave_last_word(const replica::Node& node) const;
 
  private:
   struct Reading {
@@ -61,5 +67,13 @@ struct StopConfirmation {
 };
 // The last that each machine has written, however long ago, by its name.
 std::map<std::string, StopConfirmation> stop_confirmations(const config::Config& config);
+
+struct SavedAtStop {
+  store::Position floor;                         // the last commit that was cleared
+  std::map<std::string, store::Position> disks;  // how far each replica's had come
+};
+// Nothing unless each replica of that record has been stopped, and has said.
+std::optional<SavedAtStop> saved_at_stop(const config::Config& config,
+                                         const replica::Record& record);
 
 }  // namespace abreast::daemon

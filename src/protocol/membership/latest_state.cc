@@ -22,7 +22,8 @@ std::optional<std::string> flaw_of(const StoredState& state, const std::string& 
   // A revival gives up what was cleared before it, and nothing that has been since.
   if (floor.restoration < record.restoration || state.position >= floor) return std::nullopt;
   return state.position.epoch == floor.epoch && listed != nullptr
-             ? "has lost checkpoints, as if it had been put back to an older copy."
+             ? "has lost checkpoints: it was slow or failing, or has been put back to an older "
+               "copy."
              : "has an older state.";
 }
 

@@ -117,6 +117,7 @@ class Node {
 
   Status status() const;
   const std::string& arbiter_trouble() const { return arbiter_trouble_.sentence(); }  // or empty
+  Standing standing() const;
   const Seats& seats() const { return replica_.seats; }
   const History& history() const { return replica_.history; }
   const Miscompares& miscompares() const { return replica_.miscompares; }
@@ -127,7 +128,6 @@ class Node {
   bool is_dispensable() const;
   Testimony testify() const;
   void keep_seat();
-  Standing standing() const;
   bool lacks_second_seat() const;
   std::string note_on_lost_record() const;
   void change_role();

@@ -104,6 +104,7 @@ class Seats {
   // Some seat has, for so long that its claimant must have given up. Or the only one that is heard
   // has been restarted, and may have.
   bool epoch_is_spoilt() const;
+  const store::Position& floor() const { return floor_; }
   void note_cleared(const store::Position& commit) { floor_ = std::max(floor_, commit); }
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   const std::optional<std::vector<Seat>>& wanted_seats() const { return wanted_seats_; }
