@@ -125,15 +125,10 @@ Not run at all: backoff, bad_input, both_hear, bulk, changed_settings, clock, co
 
 | test | cause |
 |---|---|
-| `test_archives`: one that has been put back to an older copy | **A wrong result.** With every machine stopped, `save` can't learn how far the disk should have come, and saves an old store without a word. The confirmation of a stop could carry the floor. |
-| `test_input_log`: a disk whose log has been put back | **Lost answers,** with the other disk wiped too. The floor doesn't cover logged input, as etcd's notices did. |
 | `test_late_disks`: an earlier spare, and the restoration of a lost record | **An old state served** with one disk put back, etcd rolled back or wiped, and the third seat late. Two restarted seats now [wait for the third if etcd has gone back](a-cold-start-without-the-third-seat.md). |
 | `test_power_cuts`: a spare without storage | Two replicas without storage answer while the only machine with a disk is away. They used to wait for it. |
-| `test_bad_disks`: syncs that fail; one that hangs | A machine that can't write its promise is chosen to recover, and the other waits for it for ever. A disk that hangs holds a recovery up for 14 s. |
 | `test_pair_rule`: two with a slow card | The sick machine is taken as the joiner ahead of a sound one. |
 | `test_switchover`: a lone primary that is asked to stop | It waits until the keeper is whole, which took over 10 s for a guest of 104 MB. The base seems to be paced even then. |
-| `test_faults_silence`: two of lost states | No note tells the operator that the state is lost. |
-| a renamed machine; a forgotten claim; a replay that never matches | A lost piece of advice; two notes that fill the log; `restore-record` succeeds though nothing serves. |
 
 **Failures that have not been traced.** Each showed main loops that waited for a processor, and needs a run on quiet cores: `cut clients` with storage (stalls of 2.7 and 3.8 s), random faults in a fleet, two deploys,
 saving during compactions, and logins to etcd. The five tests of a failure in two steps had all passed. On the last build four of them failed with six labs at once, and passed with two. The fifth then failed before its fault, since both disks were slow, and the pair was not protected within 10 s. Two long schedules of faults were cut short. The fleet of fifty pairs has not run since the keeper's address was mended.

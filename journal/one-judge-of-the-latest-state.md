@@ -11,6 +11,17 @@ A recovery and `save` ask it. `restore-record` goes by what recoveries testify.
 | Limit `storage.checkpoint_every_ms` to 200 | Not built. It would have hidden bugs 621, 632 and 633, and refused files that are valid today. |
 | **One class without I/O, which each caller feeds** | Chosen. |
 
+## What shows `save` that a disk is the latest
+
+With seats, the notices in etcd are gone, and `save` took the floor from whichever machines answered. After `abreast stop` none does, so it saved a store that had been put back, without a word.
+The same held after a power cut for a disk that had merely been late, while a keeper stood in. It now demands one of three things: a living replica, the floors that all replicas left at a stop, or the word of both other seats.
+
+| where a stop leaves the floor | |
+|---|---|
+| In the stop's confirmation | Not built. Answers leave for 1.2 s after that is first written, so it would lag. |
+| On the replica's own disk | Of no use: it would be put back together with the store. |
+| **In etcd, as the replica's last act, with its incarnation** | Chosen. It is exact, and void once the record names another life. If etcd doesn't take it, `save` refuses. |
+
 ## A machine that can't serve says so
 
 A recovery waits for the word of each machine of the record, since that may have a later state. Bugs 626 to 628 and 473 were machines that ran, but gave no word or a misleading one.
@@ -19,7 +30,11 @@ A recovery waits for the word of each machine of the record, since that may have
 |---|---|
 | gives errors, or doesn't count and hangs | after 2 s, that it has nothing |
 | counts, and hangs | the same after 20 s. It may only be slow, and may be all that shows the other disk to be old |
+| the same, but either process has been a replica of this epoch, and so knows the floor | the same after 2 s. The 20 s had held up a return from a crash, for nothing |
+| has the latest state, but hangs for 2 s on the promise, or etcd has been silent to its machine for as long | that it makes way. Once etcd is back, each machine waits 600 ms for the others to offer again |
 | has the latest state, but three tries to load it have failed, a load has stood still for 20 s, or its replay is in doubt | that it makes way |
+
+My first draft made way for any claim that stood still. But then an outage of etcd has the best disk give way to a worse one, and `--revive` can't see a state whose voter has died.
 
 It goes on looking and trying, and a disk that answers late is heeded from then on. Safety doesn't rest on these times: the other disk still serves only if it is listed, and has all that its machine told etcd.
 A dead disk is then the same as a wiped one, and so has [that limit](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md).

@@ -86,8 +86,5 @@ Bug 142 stays. The study had ended it by taking etcd out of a takeover. Here etc
 
 ## What is left
 
-- **`abreast save` can save an old state, which the last release refused.** After `abreast stop` no machine runs to give the floor, so a store that
-  was put back passes (`test_nor_is_one_that_has_been_put_back_to_an_older_copy`, red). The stop's confirmation in etcd could carry it.
-- A backup whose disk has long hung keeps a recovery waiting for up to 20 s (`DeadDisks.test_nor_one_that_hangs`, red).
 - The simulator has no fault that puts a machine back with its memory, and no record without seats. `RevertedMachineTest` does the first with real `Node`s.
 - Two wiped seats beside one that has only its disk or its tail need `--revive`, though that may have everything.

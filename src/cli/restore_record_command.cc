@@ -16,6 +16,7 @@ constexpr const char* kMayBeStale =
     "state.";
 
 constexpr Duration kMachinesDecideWithin = 25s;
+constexpr Duration kRecoveryBeginsWithin = 5s;
 
 struct Options {
   bool revive = false;
@@ -78,6 +79,34 @@ void tell_of_choice(const replica::Revival& revival, const daemon::Census& censu
   std::fflush(stdout);
 }
 
+// Says whether it has returned. A load may take any time, so this waits for as long as one goes on.
+bool await_return(const config::Config& config) {
+  for (Time deadline = Clock::now() + kRecoveryBeginsWithin; Clock::now() < deadline;) {
+    daemon::Census census = daemon::take_census(config);
+    if (census.own) census.holders.push_back(*census.own);
+    for (const replica::Testimony& each : census.holders) {
+      if (!each.serves) continue;
+      fmt::print("{} has brought {} back.\n", each.record.value().primary.name,
+                 config.service.name);
+      return true;
+    }
+    const replica::Revival revival(census.records(), census.spares);
+    if (revival.record() && (revival.recovering() != nullptr || revival.undecided() != nullptr))
+      deadline = Clock::now() + kRecoveryBeginsWithin;
+    std::this_thread::sleep_for(100ms);
+  }
+  return false;
+}
+
+void write_and_await_return(const config::Config& config, const std::optional<std::string>& old,
+                            const replica::Record& record) {
+  daemon::replace_record(config, old, record);
+  fmt::print("Wrote the record of {}. Waiting for the latest disk.\n", config.service.name);
+  std::fflush(stdout);
+  if (!await_return(config))
+    throw Error("No machine has brought the service back. Each says why in `abreast status`.");
+}
+
 // Where no replica has the state in memory. Says whether the service has ever run.
 bool restore_from_disks(const config::Config& config, const Options& options) {
   const std::optional<std::string> old =
@@ -86,9 +115,10 @@ bool restore_from_disks(const config::Config& config, const Options& options) {
   const replica::Revival revival(census.records(), census.spares);
   if (!revival.record()) return false;
   if (const replica::Testimony* machine = revival.recovering()) {
-    fmt::print("{} is bringing {} back, with the latest state.\n", machine->witness.name,
+    fmt::print("{} is trying to bring {} back, with the latest state.\n", machine->witness.name,
                config.service.name);
-    return true;
+    std::fflush(stdout);
+    return await_return(config) || restore_from_disks(config, options);
   }
   const auto refuse_if_state_lives = [&](const daemon::Census& taken) {
     if (const auto sign = daemon::sign_of_life(config, taken)) {
@@ -101,9 +131,7 @@ bool restore_from_disks(const config::Config& config, const Options& options) {
   // Seats do this themselves.
   if (revival.record()->seats.empty() && old != encode_record(*revival.record()) &&
       revival.silent().empty() && !options.revive) {
-    daemon::replace_record(config, old, *revival.record());
-    fmt::print("Wrote the record of {}. The latest disk now brings it back.\n",
-               config.service.name);
+    write_and_await_return(config, old, *revival.record());
     return true;
   }
   name_the_silent(census);
@@ -115,9 +143,7 @@ bool restore_from_disks(const config::Config& config, const Options& options) {
         "restore` an archive.");
   }
   if (options.without_silent && revival.lacks_only_bystanders()) {
-    daemon::replace_record(config, old, revival.without_silent());
-    fmt::print("Wrote the record of {}. The latest disk now brings it back.\n",
-               config.service.name);
+    write_and_await_return(config, old, revival.without_silent());
     return true;
   }
   if (!options.revive) {
@@ -130,8 +156,7 @@ bool restore_from_disks(const config::Config& config, const Options& options) {
     confirm(config);
     refuse_if_state_lives(daemon::take_census(config));
   }
-  daemon::replace_record(config, old, revival.revived());
-  fmt::print("Wrote the record of {}. The latest disk now brings it back.\n", config.service.name);
+  write_and_await_return(config, old, revival.revived());
   return true;
 }
 

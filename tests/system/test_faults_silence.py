@@ -169,16 +169,14 @@ class LostState(FaultTest):
         command = ["timeout", "3", "redis-cli", *redis_server.WHERE, *words]
         return lab.run_on("clients", command).stdout.strip()
 
-    def test_what_a_lone_replica_confirmed_outlasts_it_without_storage(self):
+    def test_without_storage_the_loss_of_both_replicas_in_turn_brings_back_no_older_state(self):
         lab = self.start_lab(guest=redis_server.command())
         lab.kill("backup")
         self.assertEqual(self.ask_redis(lab, "INCR", "paid"), "1")
         for words in ("kill primary", "restart"):
             lab.fault(words)
-        lab.wait_for("a verdict", lambda now: now["serving"] or self.asks_for_an_operator(now))
-        self.assertIn(answer := self.ask_redis(lab, "INCR", "paid"), ("", "2"))
-        with self.known_bug(81):
-            self.assertEqual(answer, "2")
+        status = lab.wait_for("a verdict", lambda now: now["serving"] or self.asks_for_an_operator(now))
+        self.assertEqual(self.ask_redis(lab, "INCR", "paid"), "2" if status["serving"] else "")
 
     def test_what_a_server_wrote_to_its_files_outlasts_a_request_that_crashes_it_without_storage(self):
         keeps = ["--appendonly", "yes", "--dir", "/tmp", "--appenddirname", "own-bugs-appended"]
@@ -226,5 +224,12 @@ class LostState(FaultTest):
             lab.wait_new_epoch(before)
             time.sleep(0.5)
         for words in ("kill a,keeper", "restart", "resume"):
+            lab.fault(words)
+        # Nothing is left to show that it is old, so it is kept for the operator to choose.
+        lab.wait_for("its note", lambda now: "--revive" in (now["machines"]["b"] or {}).get("note", ""))
+        lab.wait_for("a note for the operator", self.asks_for_an_operator)
+        self.assert_silent(lab)
+        self.assertIn("b is alive", lab.abreast("a", "create", "--discard-state", "--yes").stderr)
+        for words in ("kill b", "restart"):
             lab.fault(words)
         self.assert_waits_for_an_operator(lab)

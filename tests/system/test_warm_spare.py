@@ -8,6 +8,7 @@ from pathlib import Path
 
 from lab import processes
 from lab.single_faults import STEADY_S
+from lab.status import is_paired
 from support import Load, SystemTest
 
 LOAD = {"connections": 200, "rate": 2000, "hw_share": 0.001, "trickle": 20}
@@ -196,6 +197,7 @@ class ColdSpare(SystemTest):
 
         with_shadow_kib = private_kib()
         lab.fault("pause backup")
-        lab.wait_for("the spare", lambda now: now["protected"] and now["backup"] != backup, 20)
+        lab.wait_for("the spare", lambda now: is_paired(now) and now["backup"] != backup, 20)
         lab.fault("resume")
+        lab.wait_protected()
         lab.wait_for("its memory", lambda _: private_kib() < with_shadow_kib - cards_kib // 2)

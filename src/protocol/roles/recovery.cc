@@ -18,6 +18,7 @@ constexpr Duration kDiskThatCountsAnswersWithin = 20s;
 constexpr uint64_t kTriesBeforeMakingWay = 2;
 constexpr Duration kRollCallEndsWithin = 10s;
 constexpr Duration kClaimAgainAfter = 100ms;
+constexpr Duration kClaimEndsWithin = 2s;
 // A replica saves a checkpoint each second, and speaks by its clock in between. The clock must come
 // back later than that, whatever this machine takes the time of day to be.
 constexpr Duration kShortestOutage = 3s;
@@ -43,14 +44,15 @@ bool Recovery::service_is_down() const {
 }
 
 // The vote is the guard, so it is no matter who writes to the arbiter. But if no machine could
-// serve, the only way on is to go on trying to join that primary.
+// serve, the only way on is to go on trying to join that primary. And one that has lost the
+// arbiter together with this machine must not be fenced.
 bool Recovery::seats_have_lost_primary() const {
   const Table table = seats_.table();
   const auto offers = [&](const Seat& seat) {
     const Word* word = table.is_own(seat) ? &table.own : table.sitting_in(seat);
     return word != nullptr && word->stock.offer != store::Position{};
   };
-  return clocks_.awake > primary_known_at_ + kSeatIsSilentAfter &&
+  return arbiter_heard_at_ > primary_known_at_ + kSeatIsSilentAfter &&
          std::ranges::any_of(table.record.seats, offers);
 }
 
@@ -64,6 +66,8 @@ bool Recovery::record_is_abandoned() const {
 
 void Recovery::on_reply(const ArbiterReply& reply) {
   if (reply.outcome == ArbiterReply::Outcome::kUnknown) return;
+  if (arbiter_is_silent()) arbiter_back_at_ = clocks_.awake;
+  arbiter_heard_at_ = clocks_.awake;
   read_at_ = clocks_.now;
   if (reply.text != shown_ || reply.version != version_) written_at_ = clocks_.now;
   shown_ = reply.text;
@@ -136,11 +140,14 @@ void Recovery::look_at_disk() {
   own_service_ = decode_description(found->description);
 }
 
+// This process has been one of the record's replicas, so it needs no disk to show that one is old.
+bool Recovery::knows_floor() const { return replica_.was_replica_in == record_.value().term(); }
+
 // It goes on looking after that, and a disk that answers late is heeded from then on.
 bool Recovery::is_looking_at_disk() const {
   if (!replica_.settings.stores || found_) return false;
   if (!record_) return true;
-  const bool may_count = record_->holders().contains(replica_.settings.name);
+  const bool may_count = record_->holders().contains(replica_.settings.name) && !knows_floor();
   const bool is_failing = !replica_.environment.store_status().trouble.empty();
   const Duration patience =
       may_count && !is_failing ? kDiskThatCountsAnswersWithin : kDiskAnswersWithin;
@@ -240,6 +247,24 @@ void Recovery::watch_load() {
   if (std::exchange(loaded_bytes_, bytes) != bytes || !is_due) load_moved_at_ = clocks_.awake;
 }
 
+bool Recovery::claim_stands_still() const {
+  return step_ == Step::kClaiming && clocks_.awake > claimed_at_ + kClaimEndsWithin;
+}
+
+std::string Recovery::note_on_claim() const {
+  const std::string& trouble = replica_.environment.keeper_status().trouble;
+  switch (seats_.claim()) {
+    case Seats::Claim::kAsking:
+      return lack_of_second().value_or(
+          "The service is down. This machine has loaded it, and waits for a second seat's vote.");
+    case Seats::Claim::kPromising:
+      return note_on(trouble.empty() ? "This machine's does not answer."
+                                     : "This machine's is failing: " + trouble);
+    default:
+      return "The service is down. This machine has loaded it, and waits for etcd.";
+  }
+}
+
 // It goes on trying, and the first machine to claim the service has it.
 bool Recovery::cannot_load() const {
   return refusal_ || !replica_.environment.keeper_status().trouble.empty() ||
@@ -247,8 +272,18 @@ bool Recovery::cannot_load() const {
          clocks_.awake > load_moved_at_ + kDiskThatCountsAnswersWithin;
 }
 
+bool Recovery::arbiter_is_silent() const {
+  return clocks_.awake > arbiter_heard_at_ + kClaimEndsWithin;
+}
+
+// Its disk hangs on the promise, or the arbiter is out of its reach.
+bool Recovery::cannot_claim() const {
+  return (claim_stands_still() && seats_.claim() == Seats::Claim::kPromising) ||
+         arbiter_is_silent();
+}
+
 store::Position Recovery::offer() const {
-  if (!record_ || own_flaw() || cannot_load()) return {};
+  if (!record_ || own_flaw() || cannot_load() || cannot_claim()) return {};
   const bool is_in_doubt = !source_->plan && replay_.value().is_in_doubt() && !is_revival();
   return is_in_doubt ? store::Position{} : source_->position;
 }
@@ -293,6 +328,13 @@ void Recovery::watch() {
 std::string Recovery::note_on(const std::string& flaw) const {
   std::vector<std::string> names;
   for (const auto& [name, address] : record_.value().holders()) names.push_back(name);
+  if (!replica_.settings.stores && record_->disks.empty()) {
+    return fmt::format(
+        "The service is down, and this machine can't bring its last state back. If {} can't "
+        "either, {}`abreast create --discard-state` starts it empty.",
+        fmt::join(names, " or "),
+        source_ ? "`abreast restore-record --revive` serves an older one, and " : "only ");
+  }
   return fmt::format(
       "The service is down, and can come back only from the disk of {}. {} If no such disk is "
       "left, {}",
@@ -334,6 +376,9 @@ std::optional<std::string> Recovery::reason_to_wait() const {
   const Record& record = record_.value();
   const store::Position& own = source_.value().position;
   const std::optional<Record> shown = decode_record(shown_.value_or(""));
+  // The others may have offered nothing for the same reason.
+  if (arbiter_is_silent() || clocks_.awake < arbiter_back_at_ + kLeastSilence)
+    return "The service is down. Waiting for etcd.";
   if (shown_ && !shown) return "The service is down, and etcd's record cannot be read.";
   if (record.seats.empty() && (shown != record || own > record.end_of_epoch())) {
     return "The service is down, and etcd has been rolled back. Start every machine, and run "
@@ -341,9 +386,9 @@ std::optional<std::string> Recovery::reason_to_wait() const {
   }
   if (const std::optional<std::string> name = silent_holder()) {
     return fmt::format(
-        "The service is down. Waiting to hear what {0} has, which may be later. If {0} is gone for "
-        "good, `abreast restore-record --revive` serves without it.",
-        *name);
+        "The service is down. Waiting to hear what {0} has, which may be later. {1}If {0} is gone "
+        "for good, `abreast restore-record --revive` serves without it.",
+        *name, advice_on_new_name(*name));
   }
   for (const auto& [address, each] : table.acquaintances.all()) {
     const Word* word = table.in_step(&each);
@@ -353,7 +398,8 @@ std::optional<std::string> Recovery::reason_to_wait() const {
       return fmt::format("The service is down. Waiting for {} to read the record.", heard->name);
     if (word == nullptr || (word->stance.is_seated == 0 && !record.holders().contains(word->name)))
       continue;
-    if (word->stance.is_undecided != 0)
+    if (word->stance.is_undecided != 0 &&
+        !(knows_floor() && clocks_.awake > opened_at_ + kDiskAnswersWithin))
       return fmt::format("The service is down. Waiting for {} to look at its disk.", word->name);
     if (word->stock.guest >= std::max(own, table.floor()))
       return fmt::format("{} has the service's state, but is not writing to etcd.", word->name);
@@ -390,6 +436,15 @@ std::optional<std::string> Recovery::silent_holder() const {
   const Seat* later = table.may_have_more_than(source_.value().position);
   if (later != nullptr && table.sitting_in(*later) == nullptr) return later->name;
   return std::nullopt;
+}
+
+std::string Recovery::advice_on_new_name(const std::string& name) const {
+  const Acquaintance* one = seats_.acquaintances().at(record_.value().machines()[name]);
+  const Word* word = one != nullptr ? seats_.acquaintances().heard(*one) : nullptr;
+  if (word == nullptr || word->name == name) return "";
+  return fmt::format(
+      "If {} is {} under a new name, put the old one back until the service has returned. ",
+      word->name, name);
 }
 
 std::optional<std::string> Recovery::lack_of_second() const {
@@ -539,6 +594,7 @@ Record Recovery::claimed() const {
 // A revival has given up whatever this machine holds beyond the state.
 void Recovery::claim() {
   step_ = Step::kClaiming;
+  claimed_at_ = clocks_.awake;
   const Record& record = record_.value();
   seats_.claim(record.seats.empty() ? record.end_of_epoch() : source_.value().position);
 }
@@ -546,6 +602,7 @@ void Recovery::claim() {
 void Recovery::pursue_claim() {
   if (seats_.claim() == Seats::Claim::kStale) return fail("A keeper has a later commit by now.");
   if (seats_.claim() == Seats::Claim::kNone) return fail(kHasGoneOn);
+  if (claim_stands_still()) note_ = note_on_claim();
   if (seats_.claim() != Seats::Claim::kWon || clocks_.now < asked_at_ + kClaimAgainAfter) return;
   if (!won_) won_ = claimed();
   const std::optional<Record> shown = decode_record(shown_.value_or(""));

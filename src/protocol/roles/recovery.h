@@ -72,6 +72,7 @@ class Recovery {
   void follow_record();
   void watch();
   void look_at_disk();
+  bool knows_floor() const;
   bool is_looking_at_disk() const;
   bool has_checkpoint() const;
   store::Position logs_end() const;
@@ -82,13 +83,18 @@ class Recovery {
   StoredState stored_state() const;
   bool is_revival() const { return replica::is_revival(stored_state(), record_.value()); }
   void watch_load();
+  bool claim_stands_still() const;
+  std::string note_on_claim() const;
   bool cannot_load() const;
+  bool arbiter_is_silent() const;
+  bool cannot_claim() const;
   store::Position offer() const;
   std::string note_on(const std::string& flaw) const;
   std::string why_no_checkpoint() const;
   std::optional<std::string> own_flaw() const;
   std::optional<std::string> reason_to_wait() const;
   std::optional<std::string> silent_holder() const;
+  std::string advice_on_new_name(const std::string& name) const;
   std::optional<std::string> lack_of_second() const;
   Record claimed() const;
   bool is_restart_ordered() const;
@@ -113,6 +119,8 @@ class Recovery {
   int64_t version_ = -1;
   Time written_at_{};  // when those two were first seen
   Time read_at_{};     // and last
+  Time arbiter_heard_at_ = clocks_.awake;
+  Time arbiter_back_at_ = Time::min();  // after a silence
   // When the record was new, or the seats last could not agree that its primary is lost.
   Time primary_known_at_ = clocks_.awake;
 
@@ -128,7 +136,8 @@ class Recovery {
   Time load_moved_at_ = clocks_.awake;  // when those last changed, or nothing was to be loaded
   std::optional<Record> won_;           // it has the promises for this one
   Time asked_at_ = Time::min();
-  Time roll_called_at_{};  // by the awake clock
+  Time claimed_at_{};  // these two by the awake clock
+  Time roll_called_at_{};
   std::vector<lockstep::Report> last_servers_resets_;
   bool is_restart_ = false;
   bool gives_up_restart_ = false;  // which uses up the order all the same

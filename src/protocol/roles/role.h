@@ -99,6 +99,7 @@ struct Replica {
   Time spare_counted_at = Time::min();
   bool has_warm_spare = false;  // when the partner was last heard
   Time join_failed_at = Time::min();
+  store::Term was_replica_in;                 // the last in which it gave that place up
   std::optional<RestartOrder> restart_order;  // the latest, which may be void
   bool leaving = false;                       // see Node::leave()
   bool has_room_for_shadow = true;            // see Node::set_room_for_shadow()

@@ -36,6 +36,8 @@ static void give_up_place(Replica& replica) {
   replica.health.gateway_probe.forget();
   replica.environment.hang_up();
   replica.switchover.fail("this replica lost its place in the pair");
+  if (replica.session && replica.session->is_replica() && !replica.session->has_gone_back())
+    replica.was_replica_in = replica.session->record().term();
   replica.session.reset();
   replica.seats.drop_claim();
   replica.guest.reset();
@@ -133,7 +135,7 @@ void Spare::on_testimony(const Testimony& testimony) {
 
 void Spare::recover() {
   recovery_.advance();
-  if (!recovery_.note().empty()) set_note(recovery_.note());
+  show_note();
   if (recovery_.step() == Recovery::Step::kWon) {
     return become(RoleName::kPrimary, fmt::format("Serving from this machine's disk, in epoch {}.",
                                                   replica_.session->record().epoch));
@@ -191,6 +193,7 @@ void Spare::read_record() {
 
 void Spare::on_arbiter_reply(const ArbiterReply& reply) {
   if (reply.id < first_request_id_) return;
+  note_on_loss_.clear();
   if (reply.outcome == ArbiterReply::Outcome::kUnknown) return set_note("The arbiter is silent.");
   arbiter_heard_at_ = replica_.clocks.awake;
   const std::optional<Record> found = decode_record(reply.text.value_or(""));
@@ -221,6 +224,7 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
         "The arbiter no longer has the record of this pair. Its primary puts that back. If no "
         "machine is one, see the runbook.");
   }
+  note_on_loss_ = note_on_loss(*record_);
   if (awaits_release()) return;
   if (replica_.guest && (!call_ || is_being_fed())) look_for_place(*record_, reply.version);
 }
@@ -256,17 +260,9 @@ void Spare::look_for_place(const Record& record, int64_t version) {
         "the other machines. If none has the state, `abreast create --discard-state` gives a new "
         "permit.");
   } else if (names_us && record.standby) {
-    constexpr const char* kWayOut =
-        " If it has lost its state too, only `abreast create --discard-state` starts the service "
-        "again, empty.";
-    set_note(fmt::format("Waiting for {} to take over.{}", record.standby->name,
-                         record.disks.empty() ? kWayOut : ""));
-  } else if (names_us && !record.backup && !record.disks.empty()) {
-    set_note("This machine was the last primary. Waiting to see whether the service is down.");
+    set_note(fmt::format("Waiting for {} to take over.", record.standby->name));
   } else if (names_us && !record.backup) {
-    set_note(
-        "The service's state was only on this machine, and is lost, unless a machine that is "
-        "silent has it. If none has, `abreast create --discard-state` starts it empty.");
+    set_note("This machine was the last primary. Waiting to see whether the service is down.");
   } else if (record.epoch == 0) {
     set_note(fmt::format("Waiting for {} to start the service.", record.primary.name));
   } else if (record.backup) {
@@ -274,7 +270,7 @@ void Spare::look_for_place(const Record& record, int64_t version) {
   } else if (record.primary.shares_host_with(replica_.self)) {
     set_note(fmt::format("The primary is on this host too, {}.", replica_.self.host));
   } else if (replica_.join_epoch.value_or(record.epoch) != record.epoch) {
-    note_ = "Waiting for a claim to the empty place.";
+    set_note("Waiting for a claim to the empty place.");
   } else if (!replica_.health.triage.is_fit_to_join()) {
     set_note("Waiting to join, since this machine is losing frames or keeps standing still.");
   } else if (replica_.clocks.now < defers_to_disk_until_) {
@@ -290,7 +286,8 @@ void Spare::look_for_feed(const Record& record) {
   if (call_ && call_->stage == Call::Stage::kFed) {
     return set_note(fmt::format("Keeping a copy of the image, fed by {}.", backup.name));
   }
-  set_note(unlike_pair_.value_or(note_on_pair(record)));
+  set_note(unlike_pair_.value_or(
+      fmt::format("Standing by for {} and {}.", record.primary.name, backup.name)));
   // A record that names this machine is about to change.
   const std::string& name = replica_.settings.name;
   const bool may_be_fed =
@@ -303,16 +300,25 @@ void Spare::look_for_feed(const Record& record) {
     replica_.environment.discard_shadow();
 }
 
-std::string Spare::note_on_pair(const Record& record) const {
-  const std::string both =
-      fmt::format("{} and {}", record.primary.name, record.backup.value().name);
+// Empty unless no replica gives a sign of life. A recovery has its own notes.
+std::string Spare::note_on_loss(const Record& record) const {
   const Duration patience =
       std::max(kLeastSilenceOfTheDead, kTouchesMissedByTheDead * replica_.settings.touch_interval);
-  if (replica_.clocks.now < written_at_ + patience) return fmt::format("Standing by for {}.", both);
+  if (record.epoch == 0 || replica_.clocks.now < written_at_ + patience) return "";
+  if (record.backup) {
+    return fmt::format(
+        "The record names {} and {}, but neither is writing to it. If both have lost their state, "
+        "only `abreast create --discard-state` starts the service again, empty.",
+        record.primary.name, record.backup->name);
+  }
+  if (replica_.seats.table().holder_of(Place::kPrimary) != nullptr) return "";
   return fmt::format(
-      "The record names {}, but neither is writing to it. If both have lost their state, only "
-      "`abreast create --discard-state` starts the service again, empty.",
-      both);
+      "The record names {}, which is not writing to it, and no other machine has taken over. {}If "
+      "no machine has the state, `abreast create --discard-state` starts the service again, empty.",
+      record.primary.name,
+      record.standby
+          ? fmt::format("See the note of {}, which may have an older state. ", record.standby->name)
+          : "");
 }
 
 bool Spare::defers_to_warm_spare() const {
@@ -545,14 +551,25 @@ void Spare::on_guest_lost(const std::string& how) {
   become(RoleName::kSpare, fmt::format("The waiting guest {}; starting another.", how));
 }
 
+// While the service is down, nothing else that a spare could say matters.
+void Spare::show_note() {
+  const std::string& note = !recovery_.note().empty() ? recovery_.note()
+                            : note_on_loss_.empty()   ? note_
+                                                      : note_on_loss_;
+  if (note == shown_note_) return;
+  shown_note_ = note;
+  if (!note.empty()) replica_.environment.log(note);
+}
+
 void Spare::set_note(const std::string& note) {
-  if (std::exchange(note_, note) != note) replica_.environment.log(note);
+  note_ = note;
+  show_note();
 }
 
 void Spare::describe(Status& status) const {
   status.role = "spare";
   status.record = record_;
-  status.note = note_;
+  status.note = shown_note_;
   status.spare = warmth();
 }
 

@@ -62,7 +62,7 @@ class Spare : public Role {
   bool hears_other_history(const Record& record) const;
   void look_for_place(const Record& record, int64_t version);
   void look_for_feed(const Record& record);
-  std::string note_on_pair(const Record& record) const;
+  std::string note_on_loss(const Record& record) const;
   bool defers_to_warm_spare() const;
   void dial(const std::string& address, std::optional<Member> source);
   void hang_up();
@@ -79,6 +79,7 @@ class Spare : public Role {
   void start_empty(const Record& record, int64_t version);
   void recover();
   void load();
+  void show_note();
   void set_note(const std::string& note);
 
   bool is_standby_;
@@ -88,6 +89,8 @@ class Spare : public Role {
   int64_t version_ = 0;
   Time written_at_{};  // when the version was first seen
   std::string note_;
+  std::string note_on_loss_;  // it hides that one
+  std::string shown_note_;
   std::optional<std::string> unlike_pair_;
   uint64_t first_request_id_;
   Time read_at_ = Time::min();

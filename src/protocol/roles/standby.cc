@@ -189,7 +189,13 @@ void Standby::describe(Status& status) const {
   status.role = "standby";
   status.note =
       fmt::format("Keeping its state until {} has a backup again.", session_.record().primary.name);
-  if (guest_is_stuck() && guest_is_needed()) {
+  if (replica_.seats.primary_is_lost() && !replica_.seats.hears_second()) {
+    status.note = fmt::format(
+        "The service is down: {} is lost, and no second seat can vouch that this replica has all "
+        "that clients were told. Start the other machines. If they have lost their states, "
+        "`abreast restore-record --revive` serves this one's.",
+        session_.record().primary.name);
+  } else if (guest_is_stuck() && guest_is_needed()) {
     status.note +=
         " Its guest is stuck, so it can't join. Let that run again, start a third machine, or see "
         "the runbook.";

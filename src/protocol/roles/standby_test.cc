@@ -199,6 +199,21 @@ TEST_F(StandbyTest, APrimaryThatLearnsLateOfItsEvictionIsPairedWithAgain) {
   EXPECT_EQ(b().status().released_alone_bytes, 0U);
 }
 
+TEST_F(StandbyTest, OneThatCannotReachTheArbiterOffersNoStateAndSoKeepsNobodyWaiting) {
+  const auto offers = [&] {
+    return b().node().seats().own_word().stock.offer != store::Position{};
+  };
+  start(Warmth::kNone);
+  b().node().leave();
+  ASSERT_TRUE(pair.run_until([&] { return c().keeper_status().holding.is_whole; }));
+  pair.kill('A');
+  ASSERT_TRUE(pair.run_until(offers));
+  b().arbiter_cut = true;
+  EXPECT_TRUE(pair.run_until([&] { return !offers(); }, 3s));
+  b().arbiter_cut = false;
+  EXPECT_TRUE(pair.run_until(offers, 200ms));
+}
+
 class LateEnrolment : public StandbyTest {
  protected:
   // A has asked for that, and the arbiter has yet to get the request.
