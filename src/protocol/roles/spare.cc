@@ -427,8 +427,10 @@ bool Spare::takes_up_files(const Fingerprint& theirs, const std::string& source)
   if (!replica_.follower.is_ready_for(theirs.release.id)) {
     if (!awaits_release()) {
       std::vector<std::string> seats;
-      for (const OtherSeat& seat : replica_.seats.others()) {
-        if (source.empty() && seat.is_heard) seats.push_back(seat.address);
+      // A record that an operator has revived has no seats.
+      const Acquaintances& acquaintances = replica_.seats.acquaintances();
+      for (const auto& [address, each] : acquaintances.all()) {
+        if (source.empty() && acquaintances.heard(each) != nullptr) seats.push_back(address);
       }
       replica_.follower.want(theirs, source, std::move(seats));
       release_failed_at_ = Time::min();
