@@ -11,9 +11,9 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 4 | [A primary whose machine stuttered never yielded, and dropped its healthy backup](bug-04-a-stuttering-primary-dropped-its-backup.md) | fixed |
 | 5 | [With a long guest timeout, a primary whose guest was frozen dropped its healthy backup](bug-05-a-frozen-primary-dropped-its-backup.md) | fixed |
 | 6 | [A deadlock on the primary alone was copied over its healthy twin](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md) | [a limit](a-servers-own-bug-costs-no-more-than-on-linux.md) |
-| 7 | [A healthy backup was dropped for a false alarm, again and again](bug-07-false-alarms-cost-the-backup-again-and-again.md) | **open**, wholly or in part |
+| 7 | [A healthy backup was dropped for a false alarm, again and again](bug-07-false-alarms-cost-the-backup-again-and-again.md) | fixed, by [keepers](two-seats-hold-each-answer.md) |
 | 8 | [A backup whose network card failed replaced its healthy primary](bug-08-a-backup-whose-card-failed-took-over.md) | fixed |
-| 9 | [A primary whose network passed ARP but not IP never yielded](bug-09-a-primary-whose-ip-was-filtered-stayed.md) | **open**, wholly or in part |
+| 9 | [A primary whose network passed ARP but not IP never yielded](bug-09-a-primary-whose-ip-was-filtered-stayed.md) | **open**, but loses nothing |
 | 10 | [In periodic mode a primary whose guest crawled never yielded](bug-10-a-crawling-primary-stayed-in-periodic-mode.md) | fixed |
 | 11 | [The watchdog killed the last replica](bug-11-the-watchdog-killed-the-last-replica.md) | fixed |
 | 12 | [An unrelated package kept every backup out](bug-12-an-unrelated-package-kept-every-backup-out.md) | fixed |
@@ -33,7 +33,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 26 | [`restore-record --revive` overwrote a living pair](bug-26-restore-record-overwrote-a-living-pair.md) | fixed |
 | 27 | [A backup took over after a rollback without asking its primary](bug-27-a-backup-took-over-after-a-rollback-without-asking-its-primary.md) | fixed |
 | 28 | [A dropped backup hid a rollback](bug-28-a-dropped-backup-hid-a-rollback.md) | fixed |
-| 29 | [A copy of a lone primary served its old state](bug-29-a-copy-of-a-lone-primary-served-its-old-state.md) | **open**, wholly or in part |
+| 29 | [A copy of a lone primary served its old state](bug-29-a-copy-of-a-lone-primary-served-its-old-state.md) | fixed in part, and the rest is a limit |
 | 30 | [lwIP's functions took the place of a server's own](bug-30-lwip-took-the-servers-names.md) | fixed |
 | 31 | [Unmapping addresses that were unmapped already wiped a file](bug-31-munmap-wiped-a-file.md) | fixed |
 | 32 | [A server that was built for AVX-512 gave wrong sums](bug-32-avx-512-registers-were-spoilt.md) | fixed |
@@ -95,9 +95,9 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 78 | [Nothing was sent again as a detour ended](bug-78-nothing-was-sent-again-as-a-detour-ended.md) | fixed |
 | 79 | [A backup was blamed for a thin link](bug-79-a-backup-was-blamed-for-a-thin-link.md) | fixed |
 | 80 | [A simulated network sometimes drained too slowly](bug-80-a-simulated-network-drains-too-slowly.md) | fixed |
-| 81 | [The state is lost with its last copy](bug-81-the-state-is-lost-with-its-last-copy.md) | **open**, wholly or in part |
-| 82 | [A server's own bug ends both twins](bug-82-a-servers-own-bug-ends-both-twins.md) | **open**, wholly or in part |
-| 83 | [An old state comes back when nothing is left to tell of the newer](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) | **open**, wholly or in part |
+| 81 | [The state is lost with its last copy](bug-81-the-state-is-lost-with-its-last-copy.md) | a limit |
+| 82 | [A server's own bug ends both twins](bug-82-a-servers-own-bug-ends-both-twins.md) | fixed in part, and the rest is a limit |
+| 83 | [An old state comes back when nothing is left to tell of the newer](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) | fixed, by [seats](three-seats.md) |
 | 84 | [A lost request waits for its client's timer](bug-84-a-lost-request-waits-for-its-clients-timer.md) | **open**, wholly or in part |
 | 85 | [`abreast limits --reload` lifted the server's own limit on descriptors](bug-85-reload-lifted-the-servers-own-limit.md) | fixed |
 | 86 | [A rollback past a fresh start silenced a pair](bug-86-a-rollback-past-a-fresh-start-silenced-a-pair.md) | fixed |
@@ -121,7 +121,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 104 | [A joiner gave up at its first cut](bug-104-a-joiner-gave-up-at-its-first-cut.md) | fixed |
 | 105 | [A stuttering primary's repeats were all lost](bug-105-repeats-were-lost-under-a-stutter.md) | fixed |
 | 106 | [A sudden queue passed for a primary's loss of frames](bug-106-a-sudden-queue-passed-for-loss.md) | fixed |
-| 107 | [A primary whose card had fallen back to a low speed never yielded](bug-107-a-primary-with-a-slow-card-never-yielded.md) | **open**, wholly or in part |
+| 107 | [A primary whose card had fallen back to a low speed never yielded](bug-107-a-primary-with-a-slow-card-never-yielded.md) | **open**, but loses nothing |
 | 108 | [A backup's write was the first thing to reach a restored etcd](bug-108-a-write-was-first-to-reach-a-restored-etcd.md) | fixed |
 | 109 | [A proxy's error, or too few endpoints, hid that members of etcd were missing](bug-109-a-proxy-hid-that-members-were-missing.md) | fixed |
 | 110 | [A backup waited for an operator after a member of etcd had only stood still](bug-110-a-backup-waited-after-a-member-stood-still.md) | fixed |
@@ -155,7 +155,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 139 | [A surge of requests costs a sound backup](bug-139-a-surge-of-requests-costs-the-backup.md) | **open**, wholly or in part |
 | 140 | [A file that kept growing stopped the server in its `open`, or gave `EIO` after a failover](bug-140-a-growing-file-stopped-its-open.md) | fixed |
 | 141 | [The server got the wrong bytes of files that other programs delivered](bug-141-delivered-files-had-the-wrong-bytes.md) | fixed |
-| 142 | [A change of etcd's password choked etcd in a fleet](bug-142-a-change-of-password-choked-etcd.md) | **open**, wholly or in part |
+| 142 | [A change of etcd's password choked etcd in a fleet](bug-142-a-change-of-password-choked-etcd.md) | fixed, by [seats](three-seats.md) |
 | 143 | [A user that may only read etcd was taken up](bug-143-a-user-that-may-only-read-was-taken-up.md) | fixed |
 | 144 | [Several small calls differ from Linux in silence](bug-144-small-calls-differ-from-linux.md) | fixed |
 | 145 | [SIGTERM ended a stale replica that had the last state](bug-145-sigterm-ended-a-stale-replica-with-the-last-state.md) | fixed |
@@ -171,15 +171,15 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 165 | [A firewall forgot the link's idle connections](bug-165-a-firewall-forgot-the-link.md) | fixed |
 | 166 | [A peek for more than 64 KiB never ended](bug-166-a-large-peek-never-ended.md) | fixed |
 | 167 | [A RST with the number of the client's FIN was ignored](bug-167-a-reset-after-a-fin-was-ignored.md) | fixed |
-| 225 | [A surge costs a backup that was always far slower](bug-225-a-surge-costs-a-far-slower-backup.md) | **open**, wholly or in part |
+| 225 | [A surge costs a backup that was always far slower](bug-225-a-surge-costs-a-far-slower-backup.md) | **open**, but loses nothing |
 | 226 | [A join beside heavy writing stalls clients](bug-226-a-join-beside-heavy-writing-stalls-clients.md) | **open**, wholly or in part |
-| 227 | [A large write can strike a disk off](bug-227-a-large-write-can-strike-a-disk.md) | **open**, wholly or in part |
+| 227 | [A large write can strike a disk off](bug-227-a-large-write-can-strike-a-disk.md) | fixed, by [keepers](two-seats-hold-each-answer.md) |
 | 175 | [A load that was too much for both guests cost a slower backup](bug-175-a-surge-costs-a-slower-backup.md) | fixed |
 | 150 | [A crowded primary dropped its sound backup, and kept the only copy](a-pair-outranks-a-lone-replica.md#the-problem) | fixed |
 | 151 | [`when_alone = "pause"` prevented no loss](a-pair-outranks-a-lone-replica.md#the-problem) | fixed |
 | 152 | [A backup whose link port failed after a pause took over from a sound primary](a-pair-outranks-a-lone-replica.md#the-problem) | fixed, with a warm spare |
 | 153 | [etcd gave its status only to root, and a restoration went unnoticed](bug-153-etcd-gave-its-status-only-to-root.md) | fixed |
-| 154, 155 | [A dying primary was copied over its twin, and a failing twin counted as protection](bug-154-a-dying-primary-was-copied-over-its-twin.md) | **open**, wholly or in part |
+| 154, 155 | [A dying primary was copied over its twin, and a failing twin counted as protection](bug-154-a-dying-primary-was-copied-over-its-twin.md) | fixed in part, and the rest is a limit |
 | 168 | [A write that took no fault event escaped tracking](bug-168-a-write-without-a-fault-escaped-tracking.md) | fixed |
 | 169 | [Debian's kernel refused the fault log to the packaged service](bug-169-debians-kernel-refused-the-fault-log.md) | fixed |
 | 156 | [A server's `fsync` succeeded and saved nothing](a-redo-log-of-the-shadow.md) | fixed |
@@ -188,7 +188,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 159 | [The only settlement file that could be got out was not what clients were told](a-mount-is-a-tcp-client.md#the-problem) | fixed |
 | 176 | [A power cut loses a RST that had yet to leave](bug-176-a-power-cut-loses-a-reset.md) | fixed |
 | 177 | [With storage, a full network holds output for over a second](bug-177-disks-behind-a-full-network-hold-output.md) | fixed |
-| 178 | [A thin link between three machines stalls a client for over 2 s](bug-178-a-thin-link-stalls-three-machines.md) | **open**, wholly or in part |
+| 178 | [A thin link between three machines stalls a client for over 2 s](bug-178-a-thin-link-stalls-three-machines.md) | fixed, by [keepers](two-seats-hold-each-answer.md) |
 | 212 | [A plain `create` started the service empty while disks had its state](bug-212-create-started-empty-over-the-disks.md) | fixed |
 | 219 | [A backup whose enrolment etcd has forgotten asks to be restarted](bug-219-a-forgotten-backup-asks-to-be-restarted.md) | fixed |
 | 217 | [A new backup took back two bytes of window](bug-217-a-new-backup-took-back-some-window.md) | **open**, wholly or in part |
@@ -196,7 +196,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 218 | [A standby whose guest was stopped gives that guest up](bug-218-a-stopped-standby-gives-up-its-guest.md) | fixed |
 | 213 | [With storage, a server stands still at half of a machine](bug-213-a-storing-server-stands-still-at-half-a-machine.md) | **open**, wholly or in part |
 | 210 | [No disk could serve once etcd had lost the record](bug-210-no-disk-could-serve-once-etcd-had-lost-the-record.md) | fixed |
-| 211 | [A disk that has lost its last writes can serve](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md) | **open**, wholly or in part |
+| 211 | [A disk that has lost its last writes can serve](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md) | a limit |
 | 215 | [A forged SYN can end a connection after a failure](bug-215-a-forged-syn-can-end-a-connection-after-a-failure.md) | fixed |
 | 216 | [One client that loses packets costs a sound backup](bug-216-a-lossy-client-costs-the-backup.md) | fixed |
 | 214 | [Checkpoints for the disks copy a hang](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | fixed |
@@ -225,25 +225,25 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 336 | [A standby undid a signal that had been confirmed](bug-336-a-standby-undid-a-confirmed-signal.md) | fixed |
 | 315 | [A lone primary's saves shrank its resync's window](bug-315-saves-shrank-a-resyncs-window.md) | fixed |
 | 316 | [A crash's suspect was tried before a disk counted](bug-316-a-suspect-was-tried-before-a-disk-counted.md) | fixed |
-| 337 | [A replica leaves before the spare has joined](bug-337-a-replica-leaves-before-the-spare-has-joined.md) | open |
+| 337 | [A replica leaves before the spare has joined](bug-337-a-replica-leaves-before-the-spare-has-joined.md) | fixed, by [keepers](two-seats-hold-each-answer.md) |
 | 338 | [A primary that can't send its image goes alone](bug-338-a-primary-that-cannot-send-its-image-goes-alone.md) | fixed |
 | 317 | [A joiner's disk never caught up with a guest that wrote much](bug-317-a-joiners-disk-never-caught-up.md) | fixed |
 | 375 | [A switchover lost a race with the list of disks](bug-375-a-switchover-lost-a-race-with-the-list-of-disks.md) | fixed |
 | 376 | [A lone deploy on a failing disk never ends](bug-376-a-lone-deploy-on-a-failing-disk-never-ends.md) | fixed |
 | 430 | [A join deepens a lone primary's overload](bug-430-a-join-deepens-a-lone-primarys-overload.md) | **open**, wholly or in part |
 | 377 | [A primary waits for a partner that has lost its disk](bug-377-a-primary-waits-for-a-partner-that-has-lost-its-disk.md) | fixed |
-| 378 | [A record that is lost as a disk is struck holds output](bug-378-a-record-that-is-lost-as-a-disk-is-struck-holds-output.md) | **open**, wholly or in part |
+| 378 | [A record that is lost as a disk is struck holds output](bug-378-a-record-that-is-lost-as-a-disk-is-struck-holds-output.md) | fixed, by [seats](three-seats.md) |
 | 325 | [A recovery asks no single member of etcd](bug-325-a-recovery-asks-no-single-member-of-etcd.md) | fixed |
 | 318 | [A joiner took its own primary's record for a rival's](bug-318-a-joiner-took-its-own-primarys-record-for-a-rivals.md) | fixed |
 | 326 | [A replay took back some window](bug-326-a-replay-took-back-some-window.md) | **open**, wholly or in part |
 | 319 | [A crowded disk misses the promised times](bug-319-a-crowded-disk-misses-the-promised-times.md) | **open**, wholly or in part |
 | 346 | [A replay reads another time in the kernel's page](bug-346-a-replay-reads-another-time-in-the-kernels-page.md) | **open**, wholly or in part |
-| 410 | [A standby stops just after its primary has died](bug-410-a-standby-stops-just-after-its-primary-has-died.md) | **open**, wholly or in part |
+| 410 | [A standby stops just after its primary has died](bug-410-a-standby-stops-just-after-its-primary-has-died.md) | fixed, by [keepers](two-seats-hold-each-answer.md) |
 | 411 | [A joiner undid a signal that had been confirmed](bug-411-a-joiner-undid-a-confirmed-signal.md) | fixed |
 | 412 | [A full network is taken for something else](bug-412-a-full-network-is-taken-for-something-else.md) | **open**, wholly or in part |
 | 413 | [A wrong verdict of sickness let a faulty winner go alone](bug-413-a-wrong-verdict-let-a-faulty-winner-go-alone.md) | fixed |
 | 414 | [An old lost ping kept a backup from stopping](bug-414-an-old-lost-ping-kept-a-backup-from-stopping.md) | fixed |
-| 415 | [A slow primary is put out while the spare is cold](bug-415-a-slow-primary-is-put-out-while-the-spare-is-cold.md) | **open**, wholly or in part |
+| 415 | [A slow primary is put out while the spare is cold](bug-415-a-slow-primary-is-put-out-while-the-spare-is-cold.md) | fixed, by [keepers](two-seats-hold-each-answer.md) |
 | 451 | [A try of another pair ends alone](bug-451-a-try-of-another-pair-ends-alone.md) | fixed |
 | 420 | [An empty spare won the join after a power cut](bug-420-an-empty-spare-won-the-join-after-a-power-cut.md) | fixed |
 | 480 | [A full queue dropped the request that timed it, and the primary stayed](bug-480-a-full-queue-dropped-the-request-that-timed-it.md) | fixed |
@@ -351,7 +351,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 793 | [A hang at a descriptor is copied](bug-793-a-hang-at-a-descriptor-is-copied.md) | fixed |
 | 820 | [A mapping that grew in place missed another program's bytes](bug-820-a-grown-mapping-missed-appended-bytes.md) | fixed |
 | 830 | [A slow primary is blamed, but goes late](bug-830-a-slow-primary-is-blamed-but-goes-late.md) | **open**, wholly or in part |
-| 604 | [The main load has no slack for a crowded host](bug-604-the-main-load-has-no-slack-for-a-crowded-host.md) | **open**, wholly or in part |
+| 604 | [The main load has no slack for a crowded host](bug-604-the-main-load-has-no-slack-for-a-crowded-host.md) | **open**, but loses nothing |
 | 606 | [Timeouts that can't keep the bound are accepted](bug-606-timeouts-that-miss-the-bound-are-accepted.md) | fixed |
 | 831 | [Overlapping SACK blocks were read in two ways](bug-831-overlapping-sack-blocks-were-read-two-ways.md) | fixed |
 | 700 | [A failed join costs a spare its warmth](bug-700-a-failed-join-costs-a-spare-its-warmth.md) | fixed |
@@ -409,7 +409,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 956 | [A long rehearsal blames the signal](bug-956-a-long-rehearsal-blames-the-signal.md) | fixed |
 | 910 | [A restart resets no waiting client](bug-910-a-restart-resets-no-waiting-client.md) | **open**, wholly or in part |
 | 1020 | [A lone primary that was short of memory stopped saving when a backup tried to join](bug-1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md) | fixed |
-| 1021 | [With storage, a takeover beside a slow etcd stalled clients for 3 to 5 s](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md) | **open**, wholly or in part |
+| 1021 | [With storage, a takeover beside a slow etcd stalled clients for 3 to 5 s](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md) | fixed, by [seats](three-seats.md) |
 | 1022 | [A rollback during the strike of a disk was never repaired](bug-1022-a-rollback-during-a-strike-was-never-repaired.md) | fixed |
 | 1030 | [Two stops at once both failed](bug-1030-two-stops-at-once-both-failed.md) | fixed |
 | 1031 | [`stop` hid an order to restart](bug-1031-stop-hid-an-order-to-restart.md) | fixed |
@@ -423,7 +423,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1070 | [The lab's `restart` waited for ever for a stop that had failed](bug-1070-the-labs-restart-waited-for-a-failed-stop.md) | fixed |
 | 1071 | [A signal was taken for another that had the same id](bug-1071-a-signal-was-taken-for-another.md) | fixed |
 | 666 | [The changelog lacked an upgrade step](bug-666-an-upgrade-step-was-missing.md) | fixed |
-| 960 | [An old disk served, though a spare that was only late had a later state](bug-960-only-a-late-spare-knew-of-a-later-state.md) | **open**, wholly or in part |
+| 960 | [An old disk served, though a spare that was only late had a later state](bug-960-only-a-late-spare-knew-of-a-later-state.md) | fixed, by [seats](three-seats.md) |
 | 961 | [A lost record could not be restored, though both replicas lived](bug-961-a-standby-that-missed-its-record.md) | fixed |
 | 970 | [`abreast signal` crashed in a fleet](bug-970-a-signal-crashed-its-command-in-a-fleet.md) | fixed |
 | 971 | [The certificate for etcd expired in silence](bug-971-the-certificate-for-etcd-expired-in-silence.md) | fixed |
@@ -450,7 +450,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1120 | [An asynchronous write that failed cut off other machines' bytes](bug-1120-a-failed-asynchronous-write-cut-the-file.md) | fixed |
 | 1094 | [A new service that pauses could not dial before it listened](bug-1094-a-new-service-that-pauses-could-not-dial.md) | fixed |
 | 1106 | [A connection to itself ended unlike Linux's](bug-1106-a-connection-to-itself-ended-unlike-linuxs.md) | fixed |
-| 1140 | [For a moment after a quick restart of etcd, a protected pair can't lose a replica](bug-1140-a-pair-misses-a-restart-of-etcd-for-a-moment.md) | **open**, wholly or in part |
+| 1140 | [For a moment after a quick restart of etcd, a protected pair can't lose a replica](bug-1140-a-pair-misses-a-restart-of-etcd-for-a-moment.md) | fixed, by [seats](three-seats.md) |
 | 1090 | [A deploy leaked the old build's mapped files into the new one's memory](bug-1090-a-deploy-leaked-mapped-files.md) | fixed |
 | 1091 | [Sound reloads were refused as if they dropped clients](bug-1091-sound-reloads-were-refused.md) | **open**, wholly or in part |
 | 1092 | [The wrong certificates for etcd were judged](bug-1092-the-wrong-certificates-were-judged.md) | fixed |
@@ -458,15 +458,15 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1100 | [An old disk served, since etcd had forgotten the spare too](bug-1100-etcd-had-forgotten-the-spare-too.md) | fixed |
 | 1102 | [A spare with an empty disk vouched for an old state](bug-1102-a-spare-with-an-empty-disk-vouched.md) | fixed |
 | 1103 | [A primary and its joiner took each other for rivals](bug-1103-a-primary-and-its-joiner-took-each-other-for-rivals.md) | fixed |
-| 1104 | [A backup that has rebooted can't vouch for its primary](bug-1104-a-rebooted-backup-cannot-vouch-for-its-primary.md) | **open**, wholly or in part |
+| 1104 | [A backup that has rebooted can't vouch for its primary](bug-1104-a-rebooted-backup-cannot-vouch-for-its-primary.md) | fixed, by [seats](three-seats.md) |
 | 1105 | [Some overloads have no note](bug-1105-some-overloads-have-no-note.md) | **open**, wholly or in part |
 | 1107 | [A guest's backlog passes for a backup that clients don't hear](bug-1107-a-backlog-passes-for-an-unheard-backup.md) | **open**, wholly or in part |
 | 1130 | [`abreast check` advised releases that don't exist](bug-1130-check-named-releases-that-do-not-exist.md) | fixed |
 | 1161 | [An overtaken answer cost a takeover a round trip](bug-1161-an-overtaken-answer-cost-a-takeover-a-round-trip.md) | fixed |
 | 1095 | [The upgrade from 0.1.0 forgets a signal's id](bug-1095-an-upgrade-forgets-a-signals-id.md) | an upgrade step |
-| 1150 | [A late summons leaves a slow primary alone](bug-1150-a-late-summons-leaves-a-slow-primary-alone.md) | **open**, wholly or in part |
+| 1150 | [A late summons leaves a slow primary alone](bug-1150-a-late-summons-leaves-a-slow-primary-alone.md) | fixed, by [keepers](two-seats-hold-each-answer.md) |
 | 1162 | [In periodic mode, a caught fault can pass for a crash](bug-1162-a-caught-fault-can-pass-for-a-crash.md) | **open**, wholly or in part |
-| 1170 | [Any spare's word ended the wait for the pair's own](bug-1170-any-spare-could-vouch.md) | **open**, wholly or in part |
+| 1170 | [Any spare's word ended the wait for the pair's own](bug-1170-any-spare-could-vouch.md) | fixed, by [seats](three-seats.md) |
 | 1200 | [A grown mapping lost its stores](bug-1200-a-grown-mapping-lost-its-stores.md) | fixed |
 | 1201, 1211 | [A revival misses the latest disk](bug-1201-a-revival-misses-the-latest-disk.md) | fixed |
 | 1202 | [A restart dropped the store of descriptors](a-servers-own-bug-costs-no-more-than-on-linux.md) | fixed |
