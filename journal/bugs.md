@@ -155,7 +155,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 139 | [A surge of requests costs a sound backup](bug-139-a-surge-of-requests-costs-the-backup.md) | **open**, wholly or in part |
 | 140 | [A file that kept growing stopped the server in its `open`, or gave `EIO` after a failover](bug-140-a-growing-file-stopped-its-open.md) | fixed |
 | 141 | [The server got the wrong bytes of files that other programs delivered](bug-141-delivered-files-had-the-wrong-bytes.md) | fixed |
-| 142 | [A change of etcd's password choked etcd in a fleet](bug-142-a-change-of-password-choked-etcd.md) | fixed, by [seats](three-seats.md) |
+| 142 | [A change of etcd's password choked etcd in a fleet](bug-142-a-change-of-password-choked-etcd.md) | **open**, wholly or in part |
 | 143 | [A user that may only read etcd was taken up](bug-143-a-user-that-may-only-read-was-taken-up.md) | fixed |
 | 144 | [Several small calls differ from Linux in silence](bug-144-small-calls-differ-from-linux.md) | fixed |
 | 145 | [SIGTERM ended a stale replica that had the last state](bug-145-sigterm-ended-a-stale-replica-with-the-last-state.md) | fixed |

@@ -143,7 +143,7 @@ class Builds(unittest.TestCase):
 class JudgeOfSeeds(unittest.TestCase):
     STALL = "FAILED seed 7: P3: a client stalled for 2 s"
     CLAIM = "1.000 FAULT slow on a\n9.000 b: Taking over in epoch 3."
-    KIND = "Known-bug: 178\nExcuses: P3: a client stalled for 2 s\nSign: FAULT slow\nRecent sign: Taking over\n"
+    KIND = "Known-bug: 412\nExcuses: P3: a client stalled for 2 s\nSign: FAULT slow\nRecent sign: Taking over\n"
 
     def setUp(self):
         """A clone with one known kind of failure, whose patch mends nothing."""
