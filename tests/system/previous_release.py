@@ -19,8 +19,9 @@ from support import obliging
 from support.obliging import ask
 from test_deploy import PATIENT, storing
 from test_input_log import COUNTER, SELDOM, UNREAD_CODE, InputLogTest
+from test_package import OTHER_USER, as_the_unit
 from test_signal import reload
-from test_upkeep import change_settings
+from test_upkeep import Logins, change_settings
 
 
 def previous():
@@ -38,7 +39,7 @@ def offered_window(client):
     return struct.unpack_from("I", client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 256), 228)[0]
 
 
-class PreviousReleaseTest(InputLogTest):
+class PreviousReleaseTest(Logins, InputLogTest):
     def start_previous(self, **options):
         """A lab that the previous release has created, without seats. Gives also the step that upgrades it."""
         lab = self.start_lab(unstarted=True, **options)
@@ -46,8 +47,6 @@ class PreviousReleaseTest(InputLogTest):
         files = {file: file.read_text() for file in (*paths, *Path(lab.layout.folder).glob("services/*"))}
         for file, text in files.items():
             file.write_text(re.sub(r"(?m)^keeper = .*$", "", text))
-        with State.edit(lab.layout) as state:
-            keepers, state.keepers = state.keepers, []
 
         def upgrade(machines=None):
             others = set(lab.state().machines) - set(machines) if machines else ()
@@ -62,6 +61,10 @@ class PreviousReleaseTest(InputLogTest):
         install(lab, previous())
         lab.fault("wipe arbiter")
         lab.wait_for("etcd", lambda _: arbiter.is_healthy(lab.state()), 30)
+        if options.get("arbiter_tls"):
+            self.turn_on_logins(lab)
+        with State.edit(lab.layout) as state:
+            keepers, state.keepers = state.keepers, []
         for service, machine in zip(lab.state().services or [None], lab.state().machines):
             lab.output_of(machine, "create", *(["--service", service] if service else []))
         lab.restart(30)
@@ -265,6 +268,27 @@ class PreviousFleet(PreviousReleaseTest):
             self.assert_upgraded(lab)
         for client in clients.values():
             self.assertEqual(client.result["closing_echoes"], client.result["connections_opened"])
+
+    def test_a_machine_dies_half_way_and_a_spare_takes_its_part_with_the_units_privileges(self):
+        lab = self.start_fleet(pairs=1, spares=1)
+        with self.loads(lab):
+            self.install_script(lab)
+            self.restart_in_turn(lab, "spare", "backup")
+            before = lab.wait_for("a disk", lambda now: now["backup"] and now["storage"]["disks_that_count"], 30)
+            [spare] = set(before["machines"]) - {before["primary"], before["backup"]}
+            lab.kill("primary")
+            lab.fault(f"kill {spare}")
+            for folder in self.stores, lab.layout.scratch:
+                shutil.chown(folder, OTHER_USER)
+            with State.edit(lab.layout) as state:
+                state.nodes[spare].command = as_the_unit(state.nodes[spare].command)
+            lab.fault(f"wipe {spare}")
+            owned = f"$STATE_DIRECTORY {lab.layout.admin_socket(spare)}*"
+            lab.run_on(spare, ["sh", "-c", f"chown -R {OTHER_USER} {owned}; sync"])
+            self.boot(lab, "k", spare)
+            lab.wait_for("this release", lambda now: now["serving"] and "seats" in now, 60)
+            lab.fault("restart")
+            self.assert_upgraded(lab)
 
     def test_the_order_is_wrong_the_keeper_is_late_and_the_script_is_killed(self):
         lab = self.start_fleet(pairs=1, spares=0)

@@ -338,6 +338,7 @@ class Pool(FleetTest):
             self.wait_overview(lab, survivor, lambda now: now["pairs_protected"] == 1)
             states = [pair["state"] for pair in lab.report(survivor, "status")["pairs"].values()]
             self.assertEqual(sorted(states), ["protected", "unprotected", "unprotected"])
+            self.assertRegex(lab.output_of("k", "status", "--machine"), r"(?s)keeper +keeping.*For pair\d: keeping")
             self.assertEqual(len(lab.restart()["spares"]), 1)
             wait_steady(lab)
             self.kill(lab, "pair1:primary", "pair2:primary", "pair3:primary")

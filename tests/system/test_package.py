@@ -29,6 +29,15 @@ def output_of(*command):
     return result.stdout + result.stderr
 
 
+def as_the_unit(command):
+    """With its user and its capabilities."""
+    granted = re.search("^AmbientCapabilities=(.*)", UNIT.read_text(), re.MULTILINE)[1]
+    only = ",".join(["-all", *granted.lower().replace("cap_", "+").split()])
+    setpriv = ["setpriv", f"--reuid={OTHER_USER}", f"--regid={OTHER_USER}", "--clear-groups"]
+    setpriv += [f"--{kind}={only}" for kind in ("inh-caps", "ambient-caps", "bounding-set")]
+    return [*setpriv, "--no-new-privs", *command]
+
+
 class Package(SystemTest):
     cores = 2
 
@@ -44,6 +53,7 @@ class Package(SystemTest):
 
         server = [root / "usr/lib/abreast/authorizer", "--port", "1", "--cards", "9"]
         output_of(root / "usr/bin/abreast", "doctor", "--", *server)
+        self.assertIn("OLD_ABREAST", output_of(root / "usr/lib/abreast/upgrade-fleet", "--help"))
         manual = output_of("man", root / "usr/share/man/man8/abreast.8.gz")
         self.assertRegex(manual, "(?s)abreast wait\n.*--timeout SECONDS")
         completions = root / "usr/share/bash-completion/completions/abreast"
@@ -74,17 +84,13 @@ class Package(SystemTest):
 class Unit(SystemTest):
     def confine(self, lab, machine, folder):
         """Runs a machine as the unit does, and returns the socket on which it notifies."""
-        granted = re.search("^AmbientCapabilities=(.*)", UNIT.read_text(), re.MULTILINE)[1]
-        only = ",".join(["-all", *granted.lower().replace("cap_", "+").split()])
-        setpriv = ["setpriv", f"--reuid={OTHER_USER}", f"--regid={OTHER_USER}", "--clear-groups"]
-        setpriv += [f"--{kind}={only}" for kind in ("inh-caps", "ambient-caps", "bounding-set")]
         listener = self.enterContext(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
         listener.bind(f"{folder}/{machine}")
         os.chmod(f"{folder}/{machine}", 0o666)
         shutil.chown(os.path.dirname(lab.layout.admin_socket(machine)), OTHER_USER)
         with State.edit(lab.layout) as state:
             node = state.nodes[machine]
-            node.command = [*setpriv, "--no-new-privs", *node.command]
+            node.command = as_the_unit(node.command)
             node.environment |= {"NOTIFY_SOCKET": f"{folder}/{machine}", "WATCHDOG_USEC": "400000"}
         return listener
 

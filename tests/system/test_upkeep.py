@@ -159,7 +159,7 @@ class StorageKey(UpkeepTest):
         lab.wait_for("the advice to end", lambda now: "earlier key" not in advice_of(now, "a"))
 
 
-class Etcd(UpkeepTest):
+class Logins:
     def etcdctl(self, lab, *words, given=""):
         file = lab.layout.file
         own = file(lab.state().machines[0])
@@ -169,6 +169,11 @@ class Etcd(UpkeepTest):
 
     def start_lab_with_a_login(self, long_log=False, **options):
         lab = self.start_lab(arbiter_tls=True, unstarted=True, **options)
+        self.turn_on_logins(lab, long_log)
+        lab.restart(timeout_s=20)
+        return lab
+
+    def turn_on_logins(self, lab, long_log=False):
         file = lab.layout.file
         # With its authentication on, etcd's gateway takes no certificate that has a common name.
         new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /O=abreast"
@@ -193,9 +198,9 @@ class Etcd(UpkeepTest):
         login = {"certificate": identity[0], "key": identity[1], "password_file": "password"}
         for machine in lab.state().hosts:
             change_settings(lab, machine, "arbiter", user="abreast", **login)
-        lab.restart(timeout_s=20)
-        return lab
 
+
+class Etcd(Logins, UpkeepTest):
     def test_a_new_password_is_used_once_it_works_and_the_old_one_until_then(self):
         lab = self.start_lab_with_a_login()
         with self.load(lab):

@@ -200,7 +200,9 @@ std::string status_line(const Json& status) {
 std::string status_text(const Json& status) {
   std::string service = text(status, "service");
   std::string word = verdict(status);
-  std::string lines = service.empty() ? "In the fleet's pool" : "Service " + service;
+  std::string lines = status.contains("keeps") ? "A keeper of the fleet"
+                      : service.empty()        ? "In the fleet's pool"
+                                               : "Service " + service;
   lines += word.empty() ? "\n" : ": " + word + "\n";
   if (std::string reason = text(status, "reason"); !reason.empty()) {
     lines += fmt::format("Epoch {}: {}\n", text(status, "epoch"), reason);
@@ -216,6 +218,11 @@ std::string status_text(const Json& status) {
   }
   if (holds_state(status)) remarks += main_limits(status);
   remarks += disk_lines(status) + keeping_line(status);
+  const Json keeps = status.value("keeps", Json::object());
+  for (const auto& [name, seat] : keeps.items()) {
+    const std::string note = text(seat, "note");
+    remarks += fmt::format("For {}: {}\n", name, note.empty() ? own_state(seat) + "." : note);
+  }
   if (uint64_t dropped = status.value("log_lines_dropped_total", uint64_t{0}) +
                          status.value("guest_log_lines_dropped_total", uint64_t{0})) {
     remarks += fmt::format("A log was stuck or full, and {} lines were dropped.\n", dropped);

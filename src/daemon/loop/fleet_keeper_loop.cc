@@ -84,9 +84,14 @@ std::string FleetKeeperLoop::answer(std::string_view command) const {
     machine.advice = troubles_;
   }
   auto keeps = nlohmann::json::object();
+  std::string state = "idle";
   for (const auto& [service, seat] : seats()) {
-    const auto& keeping =
-        (keeps[service] = nlohmann::json::parse(seat->loop.ask("status")))["keeping"];
+    const auto& its = keeps[service] = nlohmann::json::parse(seat->loop.ask("status"));
+    for (const std::string advice : its.at("advice")) {
+      if (std::ranges::count(machine.advice, advice) == 0) machine.advice.push_back(advice);
+    }
+    const auto& keeping = its.at("keeping");
+    if (state != "failing" && keeping.at("state") != "idle") state = keeping.at("state");
     machine.keeping.stored_bytes += keeping.at("stored_bytes").get<uint64_t>();
     machine.keeping.written_bytes += keeping.at("written_bytes_total").get<uint64_t>();
     machine.keeping_limit_bytes = keeping.at("limit_bytes");
@@ -94,6 +99,7 @@ std::string FleetKeeperLoop::answer(std::string_view command) const {
       machine.keeping.trouble = fmt::format("For {}: {}", service, note);
   }
   auto status = nlohmann::json::parse(admin::status_json({.role = "keeper"}, machine));
+  status["keeping"]["state"] = state;
   status["keeps"] = std::move(keeps);
   return status.dump();
 }
