@@ -12,7 +12,7 @@ abreast_library(cli
     deploy_command.cc describe_command.cc
     doctor_command.cc
     first_config.cc
-    first_volumes.cc
+    first_volumes.cc fleet_revival.cc
     history_commands.cc
     init_command.cc
     limits_command.cc

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/fleet_revival.h"
 #include "daemon/loop/arbiter.h"
 #include "protocol/membership/revival.h"
 
@@ -163,6 +164,14 @@ bool restore_from_disks(const config::Config& config, const Options& options) {
 void restore_record(Target target, const Options& options) {
   config::Config config = target.load();
   const nlohmann::json status = ask(config, "status");
+  const bool is_free = status["role"] == "spare" || status["role"] == "waiting";
+  if (!target.service.empty() && !is_free && status["service"] != target.service)
+    throw Error("This machine works for another service: give that command on a spare.");
+  if (!target.service.empty() && is_free) {
+    return revive_on_spare(config, [&] {
+      if (!restore_from_disks(config, options)) throw Error("That service has never run.");
+    });
+  }
   if (config.in_fleet() && status["role"] != "spare") {
     target.service = status["service"].get<std::string>();
     config = target.load();
@@ -206,11 +215,11 @@ void restore_record(Target target, const Options& options) {
 
 void add_restore_record_command(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  CLI::App* command =
-      add_command(app, "restore-record",
-                  "Writes the record over another history's, or says what --revive would serve. "
-                  "Two seats restore a lost record by themselves",
-                  [=](const Target& target) { restore_record(target, *options); });
+  CLI::App* command = add_service_command(
+      app, "restore-record",
+      "Writes the record over another history's, or says what --revive would serve. "
+      "Two seats restore a lost record by themselves",
+      [=](const Target& target) { restore_record(target, *options); });
   // This saves an older state where the latest is lost, and --yes lets a script do so. Both are off
   // because answers that clients have seen are undone, and have no gain to measure. Use them once
   // no newer replica can come back. journal/revival-of-a-stale-state.md

@@ -193,13 +193,13 @@ class PreviousRelease(PreviousReleaseTest):
             ask(client, "1")
         self.fail_over(lab)
         self.assertEqual(ask(client, "next(numbers)"), told + 2)
-        for command in ("restart", "deploy"):
+        for command in (["restart", "--drop-store"], ["deploy"]):
             lab.output_of("a", "stop", "--yes")
             on_archive(built("abreast"), "restore", "--yes")
             lab.restart(30)
             self.assertEqual(count(), 1)
             wait_steady(lab)
-            lab.command("abreast", "primary", command, "--yes")
+            lab.command("abreast", "primary", *command, "--yes")
             self.assertEqual(count(), "NameError")
             wait_steady(lab, 30)
 
@@ -274,7 +274,7 @@ class PreviousFleet(PreviousReleaseTest):
         with self.loads(lab):
             self.install_script(lab)
             self.restart_in_turn(lab, "spare", "backup")
-            before = lab.wait_for("a disk", lambda now: now["backup"] and now["storage"]["disks_that_count"], 30)
+            before = lab.wait_for("a backup", lambda now: now["backup"] and "waits for" in lab.log(now["backup"]), 30)
             [spare] = set(before["machines"]) - {before["primary"], before["backup"]}
             lab.kill("primary")
             lab.fault(f"kill {spare}")

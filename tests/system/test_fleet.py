@@ -15,7 +15,7 @@ from lab.layout import built
 from lab.machines import write_toml
 from lab.single_faults import LASTING_S, wait_steady
 from lab.state import State
-from support import SystemTest
+from support import Load, SystemTest
 
 CARDS = 4096
 LOAD = {"connections": 50, "rate": 300, "hw_share": 0.01, "trickle": 5, "warm_up": 0.3}
@@ -501,6 +501,22 @@ class Pool(FleetTest):
             self.assertIn("start the service on a spare", lab.abreast("m2", "create", *anew).stderr)
             self.assertEqual(lab.abreast(spare, "create", *anew).returncode, 0)
             self.assertEqual(lab.wait_protected()["primary"], spare)
+
+    def test_a_spare_revives_what_only_the_keeper_holds(self):
+        lab = self.start_lab(pairs=1, spares=0)
+        load = LOAD | {"cards": CARDS, "ledger": lab.layout.file("ledger.txt")}
+        with Load(lab, **load):
+            backup = lab.state().nodes[lab.status()["backup"]].process
+            lab.fault("stop backup")
+            processes.wait_until_gone([backup], 30)
+        lab.fault("kill primary")
+        lab.fault("restart")
+        self.wait_in_pool(lab, "m2")
+        self.wait_overview(lab, "m2", lambda now: "--revive" in now["pairs"]["pair1"]["note"])
+        self.assertIn("m2 serves pair1", lab.output_of("m2", "restore-record", "--service", "pair1", "--revive", "--yes"))
+        lab.wait_protected(30)
+        with Load(lab, **load):  # It expects the counts that the first left.
+            self.prove_backup(lab)
 
 
 class StuckJoiner(FleetTest):

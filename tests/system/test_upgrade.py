@@ -75,3 +75,7 @@ class Check(DeployTest):
         lab.fault("kill arbiter")
         self.assertRegex(lab.output_of("b", "check"), "^warning: Cannot tell whether this release can join")
         self.assertEqual(lab.abreast("b", "check", "--join").returncode, 1)
+
+    def test_a_keeper_needs_no_route_to_the_replicas(self):
+        lab = self.start_lab()
+        self.assertIn("can join the running service", lab.output_of("k", "check", "--join"))

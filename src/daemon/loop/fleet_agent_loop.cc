@@ -20,6 +20,7 @@ constexpr Duration kReplicaAnswersWithin = 300ms;
 // Giving up any sooner would report as failed what the replica may yet do.
 constexpr Duration kCommandIsSettledWithin = kCommandExpiresAfter + 1s;
 constexpr Duration kPauseAfterError = 1s;
+constexpr Duration kCallToReviveLasts = 5s;
 constexpr Duration kStuckAfter = 10s;
 constexpr int kRetriesPerInterval = 4;
 
@@ -151,6 +152,7 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
   if (fleet::is_placed(sight.replica) && !keeps_copies) copies_.end_all();
   status["copies"] = copies_.states();
   std::lock_guard lock(mutex_);
+  if (Clock::now() < called_at_ + kCallToReviveLasts) sight.to_revive = called_to_revive_;
   status_ = std::move(status);
 }
 
@@ -243,6 +245,12 @@ FleetAgentLoop::Json FleetAgentLoop::own_status(const std::string& role,
 // On the admin and web threads. A replica that answers speaks for the machine.
 std::string FleetAgentLoop::answer(std::string_view command) {
   if (decode_order(std::string(command))) throw Error("Only the agent gives orders.");
+  if (command.starts_with(kCallToRevive)) {
+    std::lock_guard lock(mutex_);
+    called_to_revive_ = command.substr(std::strlen(kCallToRevive));
+    called_at_ = Clock::now();
+    return "{}";
+  }
   bool can_stand_in = command == "status" || command == "measures";
   Json status;
   try {

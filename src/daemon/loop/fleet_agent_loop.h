@@ -20,6 +20,9 @@
 
 namespace abreast::daemon {
 
+// A command of the admin socket's, before a service's name. It lapses unless it is repeated.
+inline constexpr const char* kCallToRevive = "revive-service ";
+
 class FleetAgentLoop {
  public:
   // Throws Error if the machine can't be set up. `config` was read from `file`, and must outlive
@@ -73,7 +76,9 @@ class FleetAgentLoop {
   Time publish_at_{};
   std::atomic<Time> stepped_at_ = Clock::now();
 
-  std::mutex mutex_;  // for the next two, which the admin and web threads read
+  std::mutex mutex_;  // for the next four, which the admin and web threads use
+  std::string called_to_revive_;
+  Time called_at_{};
   Json status_;
   std::set<std::string> services_ = config::list_services(config_.fleet);
   admin::AdminServer admin_;

@@ -211,7 +211,7 @@ std::pair<int, bool> FleetAgent::rank_of(const std::string& service, const Sight
 bool FleetAgent::may_fill(const std::string& service, const Sight& sight) const {
   if (!places_.contains(service) || !sight.services.contains(service)) return false;
   if (registry_.live(offer_key(service))->host == settings_.host) return false;
-  if (is_free(sight)) return !founds(sight);
+  if (is_free(sight)) return !founds(sight) && !sight.to_revive;
   // A stalled replica keeps a claim until patience runs out, but makes no new one.
   return runs(sight, service) &&
          (is(sight.replica, Role::kJoining) || (is(sight.replica, Role::kSilent) && claim_));
@@ -248,6 +248,8 @@ void FleetAgent::give_order(const Sight& sight) {
     order = *claim_;
   } else if (!is_free(sight)) {
     order = {sight.replica->service};
+  } else if (sight.to_revive) {
+    order = {*sight.to_revive};
   } else if (founds(sight)) {
     order = {*sight.permit};
   } else if (sight.replica) {

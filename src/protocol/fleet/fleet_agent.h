@@ -44,8 +44,9 @@ struct Sight {
   // empty.
   std::set<std::string> services;
   std::optional<std::string> permit;
-  std::set<std::string> warm;  // the services that it has warm copies of
-  bool has_copies = false;     // warm or not
+  std::optional<std::string> to_revive;  // from its keeper, as an operator is asking just now
+  std::set<std::string> warm;            // the services that it has warm copies of
+  bool has_copies = false;               // warm or not
 };
 
 // What the replica should be.

@@ -55,6 +55,16 @@ class FleetAgentTest : public testing::Test {
   bool arbiter_is_up = true;
 };
 
+TEST_F(FleetAgentTest, ASpareThatIsCalledToReviveAServiceStaysWithItAndTakesNoPlace) {
+  sight.to_revive = "other";
+  step();
+  sight.replica = {"other", Role::kSpare};
+  run(60s);
+  EXPECT_EQ(order, Order{"other"});
+  sight.to_revive.reset();
+  EXPECT_LT(run_until_order(claimed), 1s);
+}
+
 auto about(Duration duration) {
   return testing::AllOf(testing::Ge(duration), testing::Le(duration + 200ms));
 }

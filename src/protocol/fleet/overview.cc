@@ -166,6 +166,12 @@ Json Overview::describe_pair(const std::string& service) const {
                                             "create it again on a spare.",
                                             record->primary.name)
                                       : "Its primary is gone.";
+    if (record->epoch != 0 && !record->backup) {
+      pair["note"] = fmt::format(
+          "Its primary is gone. If no standby takes over, `abreast restore-record --service {} "
+          "--revive` on a spare serves what its keeper holds.",
+          service);
+    }
     return pair;
   }
   const Presence* backup = record->backup ? working_for(service, record->backup->name) : nullptr;
