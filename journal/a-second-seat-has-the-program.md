@@ -32,6 +32,7 @@ A process that has just started knows nothing, and asks. Its keeper needs the wh
 - A deploy gives the new build before its trial. So no client waits for the files, and a keeper that can't store them costs only the deploy.
 - A keeper whose tail grows into a whole log gets them too, since that log is meant to outlast the loser.
 - A recovery asks each seat that it hears for a set that it lacks, and then tries what is installed. Before, it only tried the second.
+- After a restart, a joiner or a spare fetches the files as after a deploy. It used to end, and name a folder to copy. With a spare as the third seat, an update that only the primary had had then ended both other seats, and no answer left.
 - With `serve-alone` the operator has named the risk, and a deploy goes ahead. The gate asks for the files once a second machine is back.
 
 Each giving names the present set before the next, so eight deploys that fail can't push it out of the keeper's newest eight. A fleet's keeper removes none, since its services share the folder.

@@ -8,9 +8,10 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from lab import redis_server
+from lab import faults, power, redis_server
 from lab.layout import built
 from lab.single_faults import wait_steady
+from lab.state import State
 from support import CARDS, obliging, own_bugs
 from support.faults import FaultTest
 from support.obliging import ask
@@ -547,6 +548,11 @@ class FilesOfALonePrimary(DeployTest):
     def own_python(self):
         return [shutil.copy(obliging.COMMAND[0], self.root / "python3"), *obliging.COMMAND[1:]]
 
+    def updated_python(self, letter="a"):
+        program = Path(shutil.copy(obliging.COMMAND[0], self.root / letter))
+        program.write_bytes(program.read_bytes().replace(b"Fatal Python error", f"Fatal {letter}ython error".encode()))
+        return program
+
     def part(self, lab):
         """The loser lives on, and can't join. Gives the winner."""
         before = lab.status()
@@ -573,15 +579,23 @@ class FilesOfALonePrimary(DeployTest):
     def test_also_without_storage(self):
         self.assert_deployed_build_outlasts_it(self.start_lab(guest=obliging.COMMAND, storage="none"))
 
+    def test_also_for_a_revival(self):
+        lab = self.start_lab(guest=obliging.COMMAND)
+        lab.kill("b")
+        self.deploy(lab, command := self.own_python(), "--yes")
+        self.open_account(lab)
+        lab.fault("kill all")
+        os.remove(command[0])
+        with State.edit(lab.layout) as state:
+            power.restart(state, faults.nodes_of(state, "b,k,arbiter"))
+        lab.wait_for("a revival", lambda _: lab.abreast("b", "restore-record", "--revive", "--yes").returncode == 0, 30)
+        self.assertEqual(ask(self.connect(lab, 30), "balance"), 900)
+
     def test_so_does_an_update_that_a_restart_has_taken_up(self):
         command = self.own_python()
         lab = self.start_lab(guest=command)
         lab.kill("b")
-        program = Path(command[0])
-        updated = program.read_bytes().replace(b"Fatal Python error", b"Fatal python error")
-        program.unlink()
-        program.write_bytes(updated)
-        program.chmod(0o755)
+        program = self.updated_python().replace(command[0])
         lab.output_of("a", "restart", "--yes")
         client = self.open_account(lab)
         lab.fault("kill a")
@@ -589,6 +603,20 @@ class FilesOfALonePrimary(DeployTest):
         self.own_python()
         lab.fault("wipe a")
         lab.fault("restart")
+        self.assertEqual(ask(client, "balance"), 900)
+
+    def test_machines_that_have_not_had_that_update_are_sent_it(self):
+        """With no keeper, nothing could be answered if they refused to join."""
+        command = self.own_python()
+        lab = self.start_lab(guest=command, spares=1)
+        lab.wait_warm()
+        for machine in "abc":  # Any may be the one that restarts the server.
+            update = str(self.updated_python(machine))
+            self.assert_succeeds(lab.run_on(machine, ["mount", "--bind", update, command[0]]))
+        lab.output_of("a", "restart", "--yes", "--timeout", "30")
+        client = self.open_account(lab)
+        lab.wait_warm(30)
+        lab.kill("primary")
         self.assertEqual(ask(client, "balance"), 900)
 
     def test_a_build_that_the_keeper_cannot_store_is_refused_unless_the_operator_takes_the_risk(self):

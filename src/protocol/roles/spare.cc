@@ -422,12 +422,12 @@ bool Spare::takes_up_release(const Fingerprint& theirs, const std::string& sourc
   return takes_up_files(theirs, source);
 }
 
-// With no `source`, the machine that ran them may be lost. It has given them to some other seat.
+// With no `source`, the machine that ran them may be lost. It has given them to some other seat,
+// which a revived record doesn't name.
 bool Spare::takes_up_files(const Fingerprint& theirs, const std::string& source) {
   if (!replica_.follower.is_ready_for(theirs.release.id)) {
     if (!awaits_release()) {
       std::vector<std::string> seats;
-      // A record that an operator has revived has no seats.
       const Acquaintances& acquaintances = replica_.seats.acquaintances();
       for (const auto& [address, each] : acquaintances.all()) {
         if (source.empty() && acquaintances.heard(each) != nullptr) seats.push_back(address);
@@ -490,11 +490,21 @@ bool Spare::starts_guest_like(const Fingerprint& theirs, Mode mode) {
   return true;
 }
 
+// A restart takes its files from one machine's disk, as a deploy does. If the others refused to
+// join, no answer could leave.
+static bool missed_update(Environment& environment, const Fingerprint& theirs,
+                          const Record& record) {
+  return record.restarts > 0 && lacks_files(environment.guest_fingerprint(), theirs);
+}
+
 bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
   Environment& environment = replica_.environment;
   const std::string& primary = welcome.record.primary.name;
   if (!takes_up_release(welcome.fingerprint, welcome.record.primary.address)) return true;
   if (starts_guest_like(welcome.fingerprint, welcome.mode)) return true;
+  if (missed_update(replica_.environment, welcome.fingerprint, welcome.record) &&
+      !takes_up_files(welcome.fingerprint, welcome.record.primary.address))
+    return true;
   if (auto obstacle = obstacle_to_twin(welcome.fingerprint, welcome.mode)) {
     environment.fail(fmt::format("This machine cannot be the twin of {}: {}.", primary, *obstacle));
     return true;
@@ -514,6 +524,9 @@ bool Spare::on_feed_offer(const FeedOffer& offer, uint64_t epoch) {
   if (!takes_up_release(offer.fingerprint, call_->source->address)) return true;
   const std::string& source = call_->source->name;
   if (starts_guest_like(offer.fingerprint, offer.mode)) return true;
+  if (missed_update(replica_.environment, offer.fingerprint, offer.record) &&
+      !takes_up_files(offer.fingerprint, call_->source->address))
+    return true;
   if (auto obstacle = obstacle_to_twin(offer.fingerprint, offer.mode)) {
     unlike_pair_ = fmt::format("This machine cannot be the twin of {}: {}.", source, *obstacle);
     next_feed_dial_ = replica_.clocks.now + kAskAgainIfUnlike;
