@@ -220,7 +220,10 @@ bool Faults::may_last(Kind kind, const Host& victim) const {
       return false;
     case Kind::kCutArbiter:
       return !settings.pause_without_arbiter;
-    case Kind::kMute:
+    case Kind::kBlockLane:  // no machine could join it, and none could tell why
+      return !settings.pause_when_alone;
+    case Kind::kMute:  // to a primary without a backup, that is like a dead gateway
+      return settings.probed_gateway && left_ == 0 && lasting_.empty();
     case Kind::kCutClients:
       return settings.probed_gateway.has_value();
     default:

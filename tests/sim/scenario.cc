@@ -76,7 +76,7 @@ void Scenario::choose_seats(Random random, Script& script) {
   if (random.percent(30)) only_faulty = random.below(hosts());
   script.pin("only_faulty", only_faulty);
   operator_is_hasty = script.choose("operator_is_hasty", random.percent(40));
-  faults_may_last = script.choose("faults_may_last", false);
+  faults_may_last = script.choose("faults_may_last", random.percent(70));
 }
 
 // It draws from a copy, like share_mac().

@@ -35,7 +35,7 @@ const char* describe(Health health) {
     case Health::kSlowCard:
       return "the primary's network card was much slower than the backup's";
     case Health::kDiskFailed:
-      return "the primary had lost its disk and the arbiter";
+      return "the primary had lost its disk";
     case Health::kLeftOutOnTrial:
       return "clients were waiting, so the other two machines were tried";
     default:

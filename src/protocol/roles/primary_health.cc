@@ -315,10 +315,11 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
       .guest_crawls = controller_.primary_must_step_down(),
       .copier_is_starved = controller_.copier_is_starved(),
       .has_runaway = runaway_guard_.suspects_primary() || suspicion_.exists(),
-      // A keeper counts only once the record names it.
-      .disk_holds_all_up = replica_.disk.takes_no_writes() && !durability_.partners_absence() &&
-                           durability_.keeper().kept() == 0 &&
-                           session_.is_cut_off(touch_interval()),
+      // A keeper counts only once the record names it, and a claim once its promise is synced.
+      .disk_holds_all_up =
+          replica_.disk.takes_no_writes() && !durability_.partners_absence() &&
+          (replica_.seats.claim() == Seats::Claim::kPromising ||
+           (durability_.keeper().kept() == 0 && session_.is_cut_off(touch_interval()))),
       .clients_wait = controller_.pauses_may_matter(),
       .is_congested = controller_.congested(),
       .waits_for_network = controller_.waits_for_network(),
