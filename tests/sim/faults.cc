@@ -211,6 +211,7 @@ bool Faults::may_last(Kind kind, const Host& victim) const {
   if (!world_.scenario.faults_may_last) return false;
   if (settings.pause_when_alone && world_.scenario.machines == 2 && victim.runs_guest())
     return false;
+  const bool is_only_one = left_ == 0 && lasting_.empty();
   switch (kind) {
     case Kind::kStop:
     case Kind::kKillGuest:
@@ -220,10 +221,10 @@ bool Faults::may_last(Kind kind, const Host& victim) const {
       return false;
     case Kind::kCutArbiter:
       return !settings.pause_without_arbiter;
-    case Kind::kBlockLane:  // no machine could join it, and none could tell why
-      return !settings.pause_when_alone;
+    case Kind::kBlockLane:  // its heartbeats may pass, so it must be able to go on by itself
+      return !settings.pause_when_alone && is_only_one;
     case Kind::kMute:  // to a primary without a backup, that is like a dead gateway
-      return settings.probed_gateway && left_ == 0 && lasting_.empty();
+      return settings.probed_gateway && is_only_one;
     case Kind::kCutClients:
       return settings.probed_gateway.has_value();
     default:

@@ -62,7 +62,7 @@ class Director {
                   [&] { return world_.sickness->over() && world_.pair_rule->is_idle(); }))
       return false;
     if (!go_until("the overload was over", [&] { return world_.overload->over(); })) return false;
-    if (!pass_up_to(calm() ? 3s : 500ms)) return false;
+    if (!pass(world_.random.up_to(calm() ? 3s : 500ms))) return false;
     // With the clients still at work, so that a join must succeed under load.
     return go_until("the pair was protected again", [&] { return is_protected(); }) &&
            serve_to_the_end("the clients had finished", "the inquiry was answered");
@@ -71,14 +71,15 @@ class Director {
   // P8: the other two serve, though one machine stays faulty.
   bool serve_beside_faults() {
     constexpr const char* kServed = "the other machines served beside one that stayed faulty";
-    if (!pass_up_to(3s) || !serve_to_the_end(kServed, kServed)) return false;
+    // Every lease has run out by then.
+    if (!pass(world_.random.between(1s, 3s)) || !serve_to_the_end(kServed, kServed)) return false;
     world_.count("runs that were served beside a lasting fault");
     world_.faults->end_lasting();
     return go_until("the faults were over", [&] { return world_.faults->over(); });
   }
 
-  bool pass_up_to(Duration most) {
-    const Time until = world_.now() + world_.random.up_to(most);
+  bool pass(Duration time) {
+    const Time until = world_.now() + time;
     return go_until("time had passed", [&] { return world_.now() >= until; });
   }
 

@@ -79,8 +79,12 @@ void Node::keep_seat() {
   session->follow_seats();
   note_history();
   const bool is_replica = session->is_replica();
-  if ((session->is_stale() && is_replica) || (session->has_gone_back() && !session->is_reviving() &&
-                                              (replica_.settings.stores || !is_replica))) {
+  const auto may_be_best = [&] {
+    return !replica_.settings.stores && is_replica &&
+           seats.table().holder_of(Place::kPrimary) == nullptr;
+  };
+  if ((session->is_stale() && is_replica) ||
+      (session->has_gone_back() && !session->is_reviving() && !may_be_best())) {
     role_->end_as_stale();
     change_role();
   }

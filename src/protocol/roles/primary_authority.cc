@@ -178,6 +178,8 @@ bool Primary::backup_may_leave() const {
 std::optional<std::string> Primary::peer_fault() const {
   if (!peer_) return "the backup was gone";
   if (session_.has_gone_back()) return "this machine had been put back to an earlier moment";
+  // A joiner would wait for this machine, and never take its place.
+  if (stall_ == Stall::kGuest) return "this machine was making way";
   if (auto fault = peer_->fault(backup_may_leave())) return fault;
   if (checkpointer_ && checkpointer_->resync_is_stuck()) return kResyncStoodStill;
   if (paused() && checkpointer_->still_for() > replica_.settings.hold_limit) {

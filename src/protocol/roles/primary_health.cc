@@ -13,6 +13,12 @@ constexpr int kStalledAtGuestTimeouts = 3;
 // Longer than a joiner takes to dial.
 constexpr Duration kStalledOnceDeafFor = 1s;
 
+// It has won a vote, and so its own epoch is over.
+static bool cannot_promise(const Replica& replica) {
+  return replica.seats.claim() == Seats::Claim::kPromising &&
+         (replica.disk.takes_no_writes() || replica.seats.own_word().stance.can_write == 0);
+}
+
 void Primary::bear_pauses() {
   if (!peer_) return;
   // A joiner has no place to lose, and one that is so late is probably behind a queue.
@@ -49,6 +55,7 @@ Primary::Stall Primary::find_stall() const {
   // To put back a record that the arbiter has lost takes a second seat's backing.
   if (session_.trust() == ArbiterSession::Trust::kSound && session_.is_cut_off(touch_interval()))
     return Stall::kArbiter;
+  if (cannot_promise(replica_)) return Stall::kDisk;
   // Until then it could neither try its disk again nor take a joiner.
   if (peer_ || !makes_commits()) return Stall::kNone;
   if (replica_.disk.takes_no_writes()) return Stall::kDisk;
@@ -315,11 +322,11 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
       .guest_crawls = controller_.primary_must_step_down(),
       .copier_is_starved = controller_.copier_is_starved(),
       .has_runaway = runaway_guard_.suspects_primary() || suspicion_.exists(),
-      // A keeper counts only once the record names it, and a claim once its promise is synced.
-      .disk_holds_all_up =
-          replica_.disk.takes_no_writes() && !durability_.partners_absence() &&
-          (replica_.seats.claim() == Seats::Claim::kPromising ||
-           (durability_.keeper().kept() == 0 && session_.is_cut_off(touch_interval()))),
+      // A keeper counts only once the record names it.
+      .disk_holds_all_up = !durability_.partners_absence() &&
+                           (cannot_promise(replica_) ||
+                            (replica_.disk.takes_no_writes() && durability_.keeper().kept() == 0 &&
+                             session_.is_cut_off(touch_interval()))),
       .clients_wait = controller_.pauses_may_matter(),
       .is_congested = controller_.congested(),
       .waits_for_network = controller_.waits_for_network(),
