@@ -140,6 +140,8 @@ Nothing was found in `store/keeper.cc`, `tail_sender.cc`, `trail.cc` or the form
 
 ## The simulator
 
+This is how it stood. [A stricter simulator](a-stricter-simulator.md) has closed each gap below, but for `kImage` and the gaps after a join.
+
 | loosening | verdict | why |
 |---|---|---|
 | No second disk is spoilt beside a put-back one | **A true limit, drawn too wide** | Two holders that both go back are a limit. But a disk is only put back to below another machine's synced floor (`tests/sim/arbiter.cc:139`), so a third machine can often show it, and the right result is a refusal. Now that is never demanded. Allow the fault, and excuse it only where no machine that is left knew better |

@@ -1,0 +1,55 @@
+# A stricter simulator
+
+## The problem
+
+With keepers in, about 1 fresh seed in 2,700 failed, and none by a loss. [A reading](a-reading-of-keepers.md) had found three ways to lose answers and five to stay down, so the simulator was blind to most of them.
+It excused any robbed machine as a tail's base, never put a keeper's disk back, and healed every fault within seconds.
+
+## What changed, and what each change found
+
+| change | what it found |
+|---|---|
+| Any disk goes back to any copy. Before, only to below what another machine had synced as its floor | Lost answers, in 3 of 7,500 runs with storage and overlapping faults: the reading's find 7. Only one disk was robbed |
+| Each new primary must have every byte and ACK that has left | Nothing new, but at once. Three of those losses had shown only as "the clients never finished", "the tables never drained" and "a segment of no stream". A lost ACK is in no ledger |
+| A robbed machine is a base only if what it had fits, and only until the pair is protected | A pair said `protected` while one disk was a second behind an anchor that only a keeper's lost log had held |
+| A fault may last until the others have served | Finds 1, 2 and 5, in 1 of 250 such runs, and five more outages: see below |
+| Most operators do nothing while two seats should manage | Two deadlocks after a vote beside an arbiter that had gone back. The old operator had revived the service, so those runs passed |
+| `revert` | Without storage, a primary that had found out went on feeding its joiner and its keeper, and a backup kept its place. Either was an outage for good |
+| `upgrade`, and `abreast restart` | Nothing |
+
+The outages that lasting faults found beyond the reading's:
+
+- A primary lost its disk and etcd beside a sound backup. No keeper could be named.
+- Its disk failed just before the record changed, so it never consented to naming a keeper.
+- It won a vote and couldn't sync its promise. Its heartbeats stayed healthy, so its backup waited. A full disk does that too, while the store still finds room in its own files.
+- Its guest hung while the standby was joining. The standby waited for a cut for ever, and never claimed.
+- A recovery waited for a better offer from a machine that couldn't reach etcd.
+
+The two deadlocks:
+
+- A backup defers to its primary for 400 ms after an outage of the arbiter. An arbiter that was only behind counted as out, so that wait never ended. Its record is usually put back at once, but not once the third seat has voted.
+- A primary whose epoch no seat could back began another only while the arbiter had its record, and could put the record back only with a seat's backing.
+
+## Choices
+
+| choice | not taken, and why |
+|---|---|
+| A lasting fault ends once the clients have been served to the end | A fixed 25 s. Runs take five times as long, and nothing checks that the pair forms again |
+| The excuse for two robbed machines is decided at the claim, by what all machines hold | To forbid the second fault, as before. Then a refusal is never demanded where the third machine knows better |
+| `revert` only raises the rounds in a machine's words | A copy of the process. A `Node` can't be copied, and its guest, store and threads share memory with the rest of the run. A second process that stands in for the forgotten time has another life, so it shows a restart, and never a fork within one epoch |
+| A restart keeps the server's books, and nothing else | Files in the simulated guest. The ledger already judges every answer |
+
+## Wrong guesses
+
+- I took the first lasting runs for proof. Some had served their clients within the 750 ms of the faulty primary's lease. Now at least a second passes first.
+- `calm` demanded that the epoch be one more than the count of switchovers. A claim that a seating voids skips an epoch, and nothing has parted. It now demands that each new epoch be a switchover's.
+- A script that was green turned red when the draws moved, and I looked for my mistake. It had failed 4 seeds of 100 all along: a primary whose backup died as the network filled never said `congested`. It had no lease, so no timed request, until it was alone behind a queue that dropped half of them. Other probes' late answers now count, and 0 of 200 fail.
+
+## Still not demanded
+
+- A lone primary that is mute but hears the clients can't tell that from a dead gateway. With its link's lanes blocked too, nobody serves.
+- A primary that loses etcd and only its image's lane can't put its backup out, and the backup sees nothing wrong.
+- With `when_alone = "pause"`, a primary that nobody can join doesn't make way.
+- No overload reaches the parting for `kImage`. Only `controller_test` shows that verdict.
+- After a join beside a disk or a keeper, every stream may have gaps, so little is left of that one check. Values are still compared.
+- `restore-record` where no replica lives is the command's work, and isn't simulated.
