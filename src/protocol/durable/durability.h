@@ -104,6 +104,9 @@ class Durability {
   Clearance clearance_;
   uint64_t safe_through_ = 0;
   uint64_t twin_has_ = 0;
+  // For a backup: a commit of the primary's disk that this replica has had too, and a later one.
+  uint64_t primarys_reached_ = 0;
+  uint64_t primarys_next_ = 0;
   store::Position cleared_;
   store::Position way_back_;
   store::Position anchor_;
