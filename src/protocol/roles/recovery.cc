@@ -303,10 +303,14 @@ void Recovery::watch() {
   choose_source();
   if (!service_is_down()) return;
   // A replica whose disk lacks a cleared commit may have lost later ones that it had confirmed too.
-  // So it may have no part in electing less than another machine has offered.
+  // So it may have no part in electing less than another machine has offered. One for which a
+  // keeper stood in has only been slow.
   const std::string& name = replica_.settings.name;
   const Table table = seats_.table();
-  if (record_->disk_of(name) != nullptr && has_checkpoint() && logs_end() < table.floor()) {
+  const bool was_stood_in_for = source_ && source_->position >= table.floor() &&
+                                std::ranges::any_of(record_->seats, &Seat::keeps);
+  if (record_->disk_of(name) != nullptr && has_checkpoint() && logs_end() < table.floor() &&
+      !was_stood_in_for) {
     for (const Seat& seat : record_->seats) {
       if (const Word* word = table.sitting_in(seat)) replica_.seats.note_cleared(word->stock.offer);
     }
