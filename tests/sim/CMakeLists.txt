@@ -29,6 +29,8 @@ endif()
 sim_test(seeds --runs 3750)
 sim_test(sick_machines --sick --runs 2600)
 sim_test(deploys --set deploys=true --runs 1000)
+set(restarts --set restarts=true --set stores=true)
+sim_test(restarts ${restarts} --runs 200)
 set(with_datagrams --set datagrams=true --set dialling_ports=10000)
 sim_test(datagrams ${with_datagrams} --runs 500)
 set(shared_datagrams ${with_datagrams} --set both_hear=true --set periodic=false --set weather=calm
