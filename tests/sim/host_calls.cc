@@ -52,7 +52,9 @@ void Host::replace_guest() {
 
 void Host::seed_guest() {
   process_->has_state = true;
-  if (server() == 0) world_.oracle->on_founding(last_secret_);
+  // A server that is only started anew keeps the secret, and one that is revived draws another.
+  if (server() == 0 || world_.oracle->record().reason == replica::kRevivedReason)
+    world_.oracle->on_founding(last_secret_);
 }
 
 void Host::resume_guest() {
