@@ -56,6 +56,9 @@ A primary without storage used to give up its shadow when memory ran short, and 
 So the address is `service.keeper` and no key of the link's. A fleet's keeper runs one loop, thread and port for each service that names it.
 
 A dropped backup keeps its guest, and so rejoined with settings that had since been changed. Its agent now asks it to leave, which it does once the keeper is whole. With the keeper away it rejoins as it is.
+A loser that loads a keeper's commits has the role of a spare. Its agent saw no offer, took it for idle, and ended it after 2 s, which lost the state of any large guest to one machine's failure. Outside testing found it.
+The replica now tells its agent whether it is needed, by the rule for SIGTERM, and also while it has a seat and no primary. It then ignores an order to leave, and claims no other service's place.
+
 Outside testing stopped a backup, which ended once the keeper was whole, and then killed the primary. The keeper had every answer, but only a living primary's offer makes an agent start a replica, so nothing could load them.
 A backup that waits for a successor would never end in a fleet without spares. An offer by the keeper would tie up a spare until an operator came, since one seat alone needs `--revive`. So that command has the agent start the replica.
 [A fleet's upgrade](a-fleet-passes-through-a-store.md) has an entry of its own.

@@ -502,6 +502,28 @@ class Pool(FleetTest):
             self.assertEqual(lab.abreast(spare, "create", *anew).returncode, 0)
             self.assertEqual(lab.wait_protected()["primary"], spare)
 
+    def test_a_loser_is_left_to_load_the_keepers_commits_however_long_that_takes(self):
+        """Another pair has an empty place meanwhile, and the keeper is slow to answer."""
+        lab = self.start_lab(pairs=2, spares=0, fill=True, cards=CARDS * 4)
+
+        def wait_for_keeper(state):
+            lab.wait_for(state, lambda now: now["keepers"]["k"]["keeps"]["pair1"]["keeping"]["state"] == state, 20)
+
+        with self.loads(lab, ["pair1"], may_pause=["pair1"]):
+            wait_for_keeper("idle")
+            self.kill(lab, "pair2:backup")
+            first = lab.status()
+            lab.fault(f"cut {first['primary']}")
+            wait_for_keeper("whole")
+            lab.fault(f"kill {first['backup']}")
+            slow = "tc qdisc add dev arbiter root tbf rate 2mbit burst 16k latency 20ms".split()
+            self.assertEqual(lab.run_on("k", slow).returncode, 0)
+            lab.fault("heal")
+            lab.wait_for("the load", lambda _: "Loading the service" in lab.log(first["primary"]), 30)
+            time.sleep(3)
+            lab.run_on("k", "tc qdisc del dev arbiter root".split())
+            lab.wait_for("the loser", lambda now: now["primary"] == first["primary"] and now["serving"], 30)
+
     def test_a_spare_revives_what_only_the_keeper_holds(self):
         lab = self.start_lab(pairs=1, spares=0)
         load = LOAD | {"cards": CARDS, "ledger": lab.layout.file("ledger.txt")}

@@ -143,8 +143,9 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
     } catch (const std::exception&) {
       // It is starting, ending or stalled.
     }
-    sight.replica = {replica_->service(), role_named(status["role"]), status["epoch"],
-                     status["wants_backup"], status["standby"].is_string()};
+    sight.replica = {
+        replica_->service(),    role_named(status["role"]),    status["epoch"],
+        status["wants_backup"], status["standby"].is_string(), status.value("is_needed", false)};
   }
   const bool is_member = sight.replica && sight.replica->role == Role::kMember;
   replica_is_needed_ = is_member && !hears_keeper(status);

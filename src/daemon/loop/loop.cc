@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
+#include "base/json_text.h"
 #include "base/poll.h"
 #include "config/machine_memory.h"
 #include "daemon/admin/deploy_json.h"
@@ -273,12 +276,22 @@ Answer Loop::answer(const std::string& command) {
   if (auto order = config_.in_fleet() ? decode_order(command) : std::nullopt) {
     // Decided here, between events, so that a replica with any state never leaves.
     const std::string role = node_.status().role;
-    leaving_ = order->leave && role == "spare";
+    // A fleet's seat ends with its process, and without a primary nobody could give it another.
+    const replica::Seats& seats = node_.seats();
+    const bool is_needed = !node_.is_dispensable() ||
+                           (seats.own_word().stance.is_seated != 0 && seats.primary_is_lost());
+    leaving_ = order->leave && role == "spare" && !is_needed;
     if (order->leave && role == "standby") node_.leave();  // once two others are whole
     environment_.broker().listen();
     environment_.begin_keeping_records();
     node_.join_only_in(order->join_epoch);
-  } else if (auto change = admin::LimitChange::from_command(command)) {
+    return [status = describe(false), is_needed] {
+      auto told = nlohmann::ordered_json::parse(status());
+      told["is_needed"] = is_needed;
+      return json_text(told);
+    };
+  }
+  if (auto change = admin::LimitChange::from_command(command)) {
     set_limit(*change);
   } else if (command == "serve-alone") {
     if (const std::optional<std::string> refusal = node_.serve_alone()) throw Error(*refusal);

@@ -31,7 +31,9 @@ bool is(const std::optional<Report>& replica, Role role) {
 }
 
 // Nothing would be lost by giving this machine other work.
-bool is_free(const Sight& sight) { return !sight.replica || is(sight.replica, Role::kSpare); }
+bool is_free(const Sight& sight) {
+  return !sight.replica || (is(sight.replica, Role::kSpare) && !sight.replica->is_needed);
+}
 
 bool runs(const Sight& sight, const std::string& service) {
   return sight.replica && sight.replica->service == service;
@@ -78,7 +80,7 @@ Plan FleetAgent::step(Time now, const Sight& sight) {
     places_.clear();
   }
   plan_.replica_is_idle =
-      is(sight.replica, Role::kSpare) && fruitless_for_ >= settings_.claim_timeout;
+      sight.replica && is_free(sight) && fruitless_for_ >= settings_.claim_timeout;
   const auto claimed = claim_ ? places_.find(claim_->service) : places_.end();
   plan_.doubts_join = claimed != places_.end() && claimed->second.failures > 0;
   plan_.pause = !plan_.changes.empty()     ? kPauseAfterChange
@@ -98,7 +100,8 @@ void FleetAgent::follow_replica(const Sight& sight) {
   } else if (!is(sight.replica, Role::kSilent)) {
     // Time spent in joins doesn't use up a claim's patience, so slow failures could go on for ever.
     const bool took_long = joining_since_ && now_ > *joining_since_ + kLongJoin;
-    if (took_long && claim_ && is_free(sight)) give_up("its join failed");
+    if (took_long && claim_ && (!sight.replica || is(sight.replica, Role::kSpare)))
+      give_up("its join failed");
     joining_since_.reset();
   }
   if (is(sight.replica, Role::kMember)) {
@@ -213,8 +216,8 @@ bool FleetAgent::may_fill(const std::string& service, const Sight& sight) const 
   if (registry_.live(offer_key(service))->host == settings_.host) return false;
   if (is_free(sight)) return !founds(sight) && !sight.to_revive;
   // A stalled replica keeps a claim until patience runs out, but makes no new one.
-  return runs(sight, service) &&
-         (is(sight.replica, Role::kJoining) || (is(sight.replica, Role::kSilent) && claim_));
+  return runs(sight, service) && !is(sight.replica, Role::kMember) &&
+         (!is(sight.replica, Role::kSilent) || claim_);
 }
 
 // A copy that has become the replica is still warm, as when a standby has just taken over.

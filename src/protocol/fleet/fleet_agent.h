@@ -31,6 +31,7 @@ struct Report {
   uint64_t epoch = 0;
   bool wants_backup = false;
   bool has_standby = false;  // so its primary holds all output, for a warm spare
+  bool is_needed = false;    // though it be a spare, its service may have to come back through it
 };
 
 // It is joining, or a member. No sooner does the machine give up its copies of other services.

@@ -65,6 +65,14 @@ TEST_F(FleetAgentTest, ASpareThatIsCalledToReviveAServiceStaysWithItAndTakesNoPl
   EXPECT_LT(run_until_order(claimed), 1s);
 }
 
+TEST_F(FleetAgentTest, ASpareThatItsServiceNeedsStaysAndTakesOnlyThatOnesPlace) {
+  sight.replica = {.service = "other", .role = Role::kSpare, .is_needed = true};
+  run(60s);
+  EXPECT_EQ(order, Order{"other"});
+  other_is_offered = true;
+  EXPECT_LT(run_until_order({"other", 1}), 1s);
+}
+
 auto about(Duration duration) {
   return testing::AllOf(testing::Ge(duration), testing::Le(duration + 200ms));
 }

@@ -114,6 +114,7 @@ class Node {
   // The record as this replica knows it, unless it is a spare.
   const Record* record() const { return replica_.session ? &replica_.session->record() : nullptr; }
   bool may_end() const { return replica_.leaving && is_dispensable(); }
+  bool is_dispensable() const;
 
   Status status() const;
   const std::string& arbiter_trouble() const { return arbiter_trouble_.sentence(); }  // or empty
@@ -125,7 +126,6 @@ class Node {
  private:
   Time advance_role();
   void take_record(Bytes record);
-  bool is_dispensable() const;
   Testimony testify() const;
   void keep_seat();
   bool lacks_second_seat() const;
