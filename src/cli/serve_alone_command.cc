@@ -15,10 +15,12 @@ constexpr Duration kMostWait = 60s;
 
 void serve_alone(const config::Config& config, bool confirmed) {
   if (!confirmed) {
-    fmt::print(stderr,
-               "This lets {} answer with no second machine, until one is back. {} And if the other "
-               "two have gone on without it, all that they have answered since is lost.\n",
-               config.machine.name, admin::kRiskOfServingAlone);
+    fmt::print(
+        stderr,
+        "This lets {} answer with no second machine, until one is back. {} And if the other "
+        "two have gone on without it, all that they have answered since is lost. If etcd is "
+        "emptied or put back while they can't hear it, they will go on without its answers.\n",
+        config.machine.name, admin::kRiskOfServingAlone);
     demand_service_name(config);
   }
   nlohmann::json status = ask(config, "serve-alone");

@@ -54,6 +54,31 @@ TEST_P(LostRecordTest, PairPutsItsRecordBackAndNoClientNotices) {
   EXPECT_TRUE(a().status().is_protected && b().status().is_protected);
 }
 
+TEST_P(LostRecordTest, ReplicaThatAnsweredAloneKeepsItsStateIfTheOthersGoOnWithoutIt) {
+  b().frozen = keeper().frozen = true;
+  isolate(b());
+  isolate(keeper());
+  pair.run(1s);
+  ASSERT_EQ(a().node().serve_alone(), std::nullopt);
+  ASSERT_TRUE(pair.run_until([&] { return pair.arbiter.record().serves_alone; }));
+  ASSERT_EQ(ask("?"), "A");
+  a().frozen = true;
+  isolate(a());
+  forget();
+  b().frozen = keeper().frozen = false;
+  isolate(b(), false);
+  isolate(keeper(), false);
+  ASSERT_TRUE(pair.run_until([&] { return b().status().serving; }, 5s));
+  a().frozen = false;
+  isolate(a(), false);
+  pair.run(3s);
+  EXPECT_EQ(a().status().role, "primary");
+  EXPECT_FALSE(speaks_within('A', 1s));
+  EXPECT_THAT(a().status().note, HasSubstr("The service has gone on at B, from another state"));
+  pair.restart('A');
+  EXPECT_TRUE(pair.run_until([&] { return b().status().is_protected; }, 10s));
+}
+
 TEST_P(LostRecordTest, BackupTakesOverThoughTheRecordWasLostAsItsPrimaryDied) {
   pair.kill('A');
   forget();

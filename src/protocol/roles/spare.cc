@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "protocol/flow/tuning.h"
+#include "protocol/seats/seating.h"
 
 namespace abreast::replica {
 namespace {
@@ -205,6 +206,12 @@ void Spare::on_arbiter_reply(const ArbiterReply& reply) {
     return set_note(
         "The arbiter has no record of this pair. If it has a primary, that will put the record "
         "back. For a new service, run `abreast create`.");
+  }
+  if (found && has_forked(*found, *record_, replica_.settings.name)) {
+    return set_note(fmt::format(
+        "This machine has answered alone, and {} has gone on without those answers. Its disk keeps "
+        "them. To let it join, stop it, move its storage.folder aside, and start it again.",
+        found->primary.name));
   }
   if (permit_ && reply.id >= first_read_with_permit_) forget_void_permit(*record_);
   if (std::exchange(version_, reply.version) != reply.version) written_at_ = replica_.clocks.now;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/seats/seating.h"
 
 namespace abreast::replica {
 namespace {
@@ -119,7 +120,7 @@ void ArbiterSession::on_reply(const ArbiterReply& reply) {
   const std::optional<Record> found = reply.text ? decode_record(*reply.text) : std::nullopt;
   if (found && is_writing() && *found == next_) {
     adopt(*found);
-  } else if (found && found->is_later_than(record_)) {
+  } else if (found && (found->is_later_than(record_) || has_forked(*found, record_, self_.name))) {
     meet_later(*found);
   }
   // An answer about the last record may be older than this one.
@@ -187,7 +188,9 @@ void ArbiterSession::meet_later(const Record& record) {
   const bool has_told_nobody =
       state_ == store::Position{} ||
       (record_.epoch == 1 && record_.seats.size() == 1 && seats_.needs_second());
-  if (is_by_seats || was_partners || record.names(self_) || has_told_nobody) return adopt(record);
+  if ((is_by_seats || was_partners || record.names(self_) || has_told_nobody) &&
+      !has_forked(record, record_, self_.name))
+    return adopt(record);
   if (rival_ && !record.is_later_than(*rival_)) return;
   if (!rival_) environment_.log("An operator has had the service go on without this replica.");
   rival_ = record;

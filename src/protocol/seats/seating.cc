@@ -185,4 +185,10 @@ std::optional<Inheritance> inheritance(const Table& table) {
   return has_consent ? std::optional(Inheritance{floor}) : std::nullopt;
 }
 
+bool has_forked(const Record& other, const Record& own, const std::string& name) {
+  return own.serves_alone && own.seats.size() == 1 && own.primary.name == name &&
+         other.lineage == own.lineage && other.restoration == own.restoration &&
+         other.epoch >= own.epoch && other.primary.name != name;
+}
+
 }  // namespace abreast::replica

@@ -14,6 +14,11 @@ namespace abreast::replica {
 // For the primary: what the record's seats should be, if that differs.
 std::optional<std::vector<Seat>> wanted_seats(const Table& table);
 
+// By `own`, the machine of that name has answered alone and seated nobody since. So no other can
+// have followed it, and `other` is of seats that an old arbiter has let go on without those
+// answers.
+bool has_forked(const Record& other, const Record& own, const std::string& name);
+
 struct Inheritance {
   store::Position floor;
   Ballot promised;  // to nobody

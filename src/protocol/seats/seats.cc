@@ -56,6 +56,11 @@ void Seats::on_message(Bytes message) {
 }
 
 void Seats::learn(const Record& record) {
+  if (record_ && has_forked(record, *record_, own_.name)) {
+    if (is_open_ && !holds_oath()) return take_up(record);  // those answers went with its seat
+    if (standing_.has_state) successor_ = record;
+    return;
+  }
   if (record_ && !record.is_later_than(*record_)) return;
   if (record_ && record.lineage != record_->lineage && standing_.has_state) {
     successor_ = record;
