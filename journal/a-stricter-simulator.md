@@ -17,6 +17,9 @@ It excused any robbed machine as a tail's base, never put a keeper's disk back, 
 | `revert` | Without storage, a primary that had found out went on feeding its joiner and its keeper, and a backup kept its place. Either was an outage for good |
 | `upgrade`, and `abreast restart` | Nothing |
 
+A script with a failing disk found one more hole in P8. A backup anchored its tail at the lesser of its own last commit and the primary's disk's. That disk had left commits out, and its next lay beyond all that the backup had seen.
+So after a takeover no commit on it was in the tail's reach. The backup now goes only by commits that the primary has reported, and that it has had itself.
+
 The outages that lasting faults found beyond the reading's:
 
 - A primary lost its disk and etcd beside a sound backup. No keeper could be named.
@@ -35,7 +38,7 @@ The two deadlocks:
 | choice | not taken, and why |
 |---|---|
 | A lasting fault ends once the clients have been served to the end | A fixed 25 s. Runs take five times as long, and nothing checks that the pair forms again |
-| The excuse for two robbed machines is decided at the claim, by what all machines hold | To forbid the second fault, as before. Then a refusal is never demanded where the third machine knows better |
+| The excuse for two robbed machines is decided at the claim, by what the machines in reach hold. It first went by all, but [a cold start needs no third seat](a-cold-start-without-the-third-seat.md), so two spoilt disks beside a silent third serve an old state (1 seed in 8,500) | To forbid the second fault, as before. Then a refusal is never demanded where the third machine knows better |
 | `revert` only raises the rounds in a machine's words | A copy of the process. A `Node` can't be copied, and its guest, store and threads share memory with the rest of the run. A second process that stands in for the forgotten time has another life, so it shows a restart, and never a fork within one epoch |
 | A restart keeps the server's books, and nothing else | Files in the simulated guest. The ledger already judges every answer |
 
@@ -44,6 +47,13 @@ The two deadlocks:
 - I took the first lasting runs for proof. Some had served their clients within the 750 ms of the faulty primary's lease. Now at least a second passes first.
 - `calm` demanded that the epoch be one more than the count of switchovers. A claim that a seating voids skips an epoch, and nothing has parted. It now demands that each new epoch be a switchover's.
 - A script that was green turned red when the draws moved, and I looked for my mistake. It had failed 4 seeds of 100 all along: a primary whose backup died as the network filled never said `congested`. It had no lease, so no timed request, until it was alone behind a queue that dropped half of them. Other probes' late answers now count, and 0 of 200 fail.
+
+## An operator's word is only in etcd
+
+After a revival or `serve-alone`, the other two seats know of it only by etcd, until they hear that machine. If etcd goes back meanwhile they go on, and no rule can stop that: to them it is a primary that has died.
+The simulator met it in 2 of 7,500 seeds, once its hasty operator revived a primary that was only cut off. That is now a counted limit. Outside testing met it with `serve-alone`.
+There the machine that returned took the others' record for a later one of its own history, or waited without a word. It can tell, since it has seated nobody, and so nobody can have followed it. It now keeps its state and says what to do.
+If it has begun a later epoch than theirs, they still take its record for a later one of their history. The command's question warns of that.
 
 ## Still not demanded
 

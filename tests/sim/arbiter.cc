@@ -112,7 +112,7 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request) {
   world_.oracle->on_arbiter_write(host, next == latest_);
 }
 
-// The two ways in which a stale state can begin an epoch, and nothing can tell.
+// The ways in which a stale state can begin an epoch, and nothing can tell.
 void Arbiter::heed_limits(const Host& host, const Record& next) {
   const Holders& holders = world_.oracle->holders();
   const std::optional<replica::Word> claim = host.last_word();
@@ -121,11 +121,14 @@ void Arbiter::heed_limits(const Host& host, const Record& next) {
       promises_[{next.restoration, next.epoch}][claim->stance.claim.claimant],
       [&](size_t voter) { return voter != host.index() && holders.is_put_back(voter); });
   const bool has_missed_epoch = claim->stance.record.epoch < latest_.epoch;
-  if (has_missed_epoch && claim->stance.is_replica() && has_forgetful_voter) {
+  if (next.restoration < latest_.restoration) {
+    world_.count("limit: the arbiter forgot a revival, of which two seats had not heard");
+    world_.no_evidence_was_left = true;
+  } else if (has_missed_epoch && claim->stance.is_replica() && has_forgetful_voter) {
     world_.count("limit: a voter's disk and the arbiter went back beside a replica that lived on");
     world_.no_evidence_was_left = true;
   } else if (!claim->stance.is_replica() &&
-             holders.nothing_is_beyond(claim->stance.claimed_state)) {
+             holders.nothing_is_beyond(host, claim->stance.claimed_state)) {
     world_.count("limit: two machines were robbed, and no other knew of a later state");
     world_.no_evidence_was_left = true;
   }

@@ -90,9 +90,10 @@ bool Holders::is_put_back(size_t machine) const {
   return past_of(*world_.hosts.at(machine)).is_put_back;
 }
 
-bool Holders::nothing_is_beyond(const store::Position& state) const {
+bool Holders::nothing_is_beyond(const Host& claimant, const store::Position& state) const {
   const auto knows_better = [&](const auto& host) {
-    const std::optional<replica::Word> word = host->running() ? host->last_word() : std::nullopt;
+    if (!host->answers(claimant)) return false;
+    const std::optional<replica::Word> word = host->last_word();
     return std::max({host->disk().synced_at(), host->kept_holding().last(), host->synced_floor(),
                      word ? word->stock.floor : store::Position{}}) > state;
   };

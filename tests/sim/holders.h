@@ -28,9 +28,9 @@ class Holders {
   // safe.
   size_t machines_robbed() const { return pasts_.size(); }
   bool is_put_back(size_t machine) const;
-  // One disk has been put back and a second machine robbed, and now no machine has a later commit
-  // than `state`, or knows of one.
-  bool nothing_is_beyond(const store::Position& state) const;
+  // One disk has been put back and a second machine robbed, and now no machine that the claimant
+  // could ask has a later commit than `state`, or knows of one.
+  bool nothing_is_beyond(const Host& claimant, const store::Position& state) const;
 
  private:
   struct Past {

@@ -281,7 +281,8 @@ void Oracle::before_discarding_state(const Host& host) {
                  "P6: {} threw away a guest that the record counted on", host.name());
   // Rule 26: otherwise only a later commit, or its own disk, makes a standby's guest needless.
   const bool is_overtaken = std::ranges::any_of(world_.hosts, [&](const auto& each) {
-    return each->kept_holding().last().epoch >= record_.epoch;
+    return each->kept_holding().last().epoch >= record_.epoch ||
+           (each.get() == &host && host.disk().synced_at().epoch >= record_.epoch);
   });
   world_.require(standby() != &host || !backup_knows_its_place_ || is_overtaken ||
                      has_released_after(record_.epoch - 1) ||

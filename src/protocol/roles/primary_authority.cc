@@ -64,6 +64,11 @@ void Primary::keep_session() {
     replica_.environment.started_empty();
     replica_.environment.log("The service has started.");
   }
+  // It can claim nothing, and a partner that hears its heartbeats would wait for it.
+  if (peer_ && session_.has_gone_back()) {
+    note_ = "Hanging up, since this machine has been put back to an earlier moment.";
+    drop_peer();
+  }
   if (peer_ && peer_->epoch() != record.epoch) {
     note_ = fmt::format("Without a backup in epoch {}: {}.", record.epoch, record.reason);
     drop_peer();
@@ -177,7 +182,6 @@ bool Primary::backup_may_leave() const {
 
 std::optional<std::string> Primary::peer_fault() const {
   if (!peer_) return "the backup was gone";
-  if (session_.has_gone_back()) return "this machine had been put back to an earlier moment";
   // A joiner would wait for this machine, and never take its place.
   if (stall_ == Stall::kGuest) return "this machine was making way";
   if (auto fault = peer_->fault(backup_may_leave())) return fault;
