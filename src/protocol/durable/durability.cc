@@ -46,7 +46,7 @@ Saved Durability::follow(const store::Term& term, bool is_enrolled) {
   const uint64_t by_log = std::min(clearance_.with_backups_log, log_.synced_through(by_commit));
   safe_through_ = std::max(by_commit, by_log);
   const uint64_t cleared = std::min(by_commit, twin_has_);
-  // The primary's disk may have left commits out, so the anchor must reach one that it has reported.
+  // The primary's disk may have left commits out, so the anchor must reach one that it reported.
   if (primarys_next_ == primarys_reached_) primarys_next_ = clearance_.primarys;
   if (primarys_next_ <= twin_has_ || primarys_next_ == UINT64_MAX)
     primarys_reached_ = primarys_next_;
