@@ -83,14 +83,22 @@ TEST_F(FarPair, NonsenseFailsTheReceiverAndLeavesItsGuestAlone) {
   EXPECT_EQ(backup.live, Buffer(kPages * kPageBytes));
 }
 
-TEST(FarJoiner, GetsNoFirstCutUntilItHasAppliedTheResync) {
-  TestPair pair(4, 2ms);
+void expect_no_first_cut_before_the_resync_is_applied(Duration round_trip) {
+  TestPair pair(4, round_trip);
   pair.receiver.step(pair.now);  // it says what it has, and then reads nothing
   pair.sender.prepare_cut();
   for (int steps = 0; steps < 1000; ++steps) pair.sender.step(pair.now += 100us);
   EXPECT_EQ(pair.sender.state(), ImageSender::State::kCatchingUp);
   pair.run_for(10ms);
   EXPECT_EQ(pair.sender.state(), ImageSender::State::kReady);
+}
+
+TEST(FarJoiner, GetsNoFirstCutUntilItHasAppliedTheResync) {
+  expect_no_first_cut_before_the_resync_is_applied(2ms);
+}
+
+TEST(Neighbours, NorDoesOneWhoseLinkMayBeShortAndThin) {
+  expect_no_first_cut_before_the_resync_is_applied(10us);
 }
 
 // A resync whose windows each take 14 ms to be acknowledged: the link's 2 ms, and a queue.
