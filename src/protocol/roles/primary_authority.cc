@@ -275,6 +275,8 @@ bool Primary::may_switch_over() const {
   if (owed_batch_) return false;  // no batch may follow the last cut
   if (deploy_.is_under_way()) return false;
   if (durability_.partners_absence() == DiskHealth::kFailing) return false;  // it could not promise
+  // The pause lasts until the last cut is cleared, which a slow disk would take too long over.
+  if (durability_.keeper().stands_in() && durability_.keeper().kept() == 0) return false;
   // A primary that distrusts the arbiter would ignore the new record, and grant no lease under it.
   if (session_.trust() != ArbiterSession::Trust::kSound) return false;
   const HeartbeatAck& ack = peer_->last_ack();
