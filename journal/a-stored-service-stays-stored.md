@@ -18,4 +18,9 @@ Three other rules had taken a pair without storage for a service without it:
 - After a power cut the only disk needed a vote, and both other seats had been in memory. It now has all that was cleared, so it needs none once both are heard to have no storage.
 - A joiner that brings the first disk was enrolled before that disk had a commit. Answers would now wait for it, so the enrolment waits instead.
 
+Outside testing then found two set-ups that were called `protected` and were not. Each is an obstacle now, since only an operator can mend it.
+
+- **The third seat has no storage.** Its memory stood in for a disk, so a replica's death, a power cut and one wiped disk lost answers. It still keeps, since that holds P7 and P8, and to refuse it would stop the service.
+- **The replicas have different keys.** The loser couldn't open the winner's tail. A digest of the key is now among the terms that the two compare.
+
 **What checks it.** `OnlyAKeeperStores` in `durability_test.cc`, and `BackupWithoutStorage` and `Upkeep` in `test_power_cuts.py`. The simulator gives all machines the same storage, so it does not.

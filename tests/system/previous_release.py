@@ -83,14 +83,15 @@ class PreviousReleaseTest(Logins, InputLogTest):
         processes.wait_until_gone([process], 60)
         self.boot(lab, machine)
 
-    def stop_and_upgrade(self, lab, upgrade):
+    def stop_and_upgrade(self, lab, upgrade, obstacle=None):
         self.assertIn("add a keeper. Then run `abreast stop`", self.refusal(lab))
         running = [node.process for name, node in lab.state().nodes.items() if name in lab.state().machines]
         upgrade()
         self.assertIn("no seats. Run `abreast stop`" if lab.state().keepers else "`abreast stop`", self.refusal(lab))
         lab.output_of("a", "stop", "--yes")
         processes.wait_until_gone(running, 30)
-        lab.restart(30)
+        lab.fault("restart")
+        lab.wait_for("the pair", lambda now: now.get("obstacle") == obstacle if obstacle else now["protected"], 30)
 
 
 class PreviousRelease(PreviousReleaseTest):
@@ -125,7 +126,7 @@ class PreviousRelease(PreviousReleaseTest):
             self.assertIn("first turn storage on", self.refusal(lab))
             self.change_storage(lab, mode="checkpoint", folder=self.tmpfs() + "/{}")
             lab.wait_for("two disks", lambda now: len(now["storage"]["disks_that_count"]) == 2)
-            self.stop_and_upgrade(lab, upgrade)
+            self.stop_and_upgrade(lab, upgrade, "seat_without_storage")
             self.assertFalse(self.change_storage(lab, mode="none")["storage"]["disks_that_count"])
             self.fail_over(lab)
         self.assertEqual(client.result["closing_echoes"], client.result["connections_opened"])

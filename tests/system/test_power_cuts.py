@@ -282,11 +282,10 @@ class Stopping(PowerCutTest):
 
 
 class Upkeep(PowerCutTest):
-    def service_each(self, lab, change):
+    def service_each(self, lab, change, halfway="replica_without_storage", machines="ba"):
         """Restarts the machines in turn, with `change(machine, settings)` made to each one's file."""
         wait_steady(lab, PROTECTED_WITHIN_S)
-        was_off = lab.status()["storage"]["state"] == "none"
-        for machine in "ba":
+        for machine in machines:
             running = lab.state().nodes[machine].process
             lab.fault(f"stop {machine}")
             processes.wait_until_gone([running], 20)
@@ -294,8 +293,8 @@ class Upkeep(PowerCutTest):
             change(machine, settings := tomllib.loads(path.read_text()))
             write_toml(path, settings)
             lab.fault("restart")
-            if machine == "b" and (settings["storage"]["mode"] == "none") != was_off:
-                lab.wait_for("the pair", is_as_safe_as_it_gets, PROTECTED_WITHIN_S)
+            if obstacle := {"b": halfway, "a": "k" in machines and "seat_without_storage"}.get(machine):
+                lab.wait_for(obstacle, lambda now: now.get("obstacle") == obstacle, PROTECTED_WITHIN_S)
             else:
                 wait_steady(lab, PROTECTED_WITHIN_S)
 
@@ -304,10 +303,13 @@ class Upkeep(PowerCutTest):
         return {"mode": "checkpoint", "key_command": ["cat", lab.layout.file(name)]}
 
     def test_storage_is_turned_on_under_load(self):
+        def change(machine, settings):
+            settings["storage"] = {"mode": "checkpoint"} if machine == "k" else storage
+
         lab = self.start_lab(storage="none")
         storage = self.give_key(lab, "first.key")
         with self.load_through_an_outage(lab, trickle=0, patience=60):
-            self.service_each(lab, lambda _, settings: settings.update(storage=storage))
+            self.service_each(lab, change, machines="bak")
             lab.wait_for("both disks", lambda now: len(now["storage"]["disks_that_count"]) == 2)
             self.cut_power(lab)
 
@@ -320,7 +322,7 @@ class Upkeep(PowerCutTest):
         lab = self.start_lab()
         storage = self.give_key(lab, "second.key")
         with self.load_through_an_outage(lab, trickle=0, patience=60):
-            self.service_each(lab, change)
+            self.service_each(lab, change, "unlike_settings")
             self.cut_power(lab)
 
     def test_the_key_is_changed_on_two_machines_that_pause_when_alone(self):
@@ -331,7 +333,7 @@ class Upkeep(PowerCutTest):
         lab, count = self.start_counter(set='service.when_alone="pause"')
         self.assertEqual(count(), 1)
         storage = self.give_key(lab, "second.key")
-        self.service_each(lab, change)
+        self.service_each(lab, change, "unlike_settings")
         self.cut_power(lab)
         self.assertEqual(count(), 2)
 

@@ -44,12 +44,19 @@ constexpr const char* kNoRoomForShadow =
     "state, and answers leave only after `abreast serve-alone`. Free some.";
 constexpr Duration kLookAtMemoryEvery = 5ms;
 
+replica::Settings settings_with_key(const config::Config& config,
+                                    const RealEnvironment& environment) {
+  replica::Settings settings = replica_settings(config);
+  settings.key_digest = environment.key_digest();
+  return settings;
+}
+
 }  // namespace
 
 Loop::Loop(const config::Config& config)
     : config_(config),
       environment_(config),
-      node_(environment_, replica_settings(config), Clock::now()),
+      node_(environment_, settings_with_key(config, environment_), Clock::now()),
       record_(wire::kMaxRecordBytes),
       questions_(environment_.doorbell()),
       admin_(replica_socket(config), [this](auto command) { return questions_.ask(command); }) {

@@ -1,5 +1,6 @@
 #include "daemon/loop/real_environment.h"
 
+#include <fmt/core.h>
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
@@ -27,6 +28,7 @@ static bool service_has_started(const config::Config& config, const Credentials&
 RealEnvironment::RealEnvironment(const config::Config& config, const config::StorageKey& key)
     : SeatEnvironment(config, key),
       config_(config),
+      key_digest_(fmt::format("{:08x}", keyed_hash(std::bit_cast<replica::Secret>(key.bytes), 0))),
       port_(config.service, port_options(config)),
       memory_([] { return config::machine_memory(); }),
       link_(config, broker(), doorbell()) {

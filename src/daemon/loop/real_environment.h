@@ -24,6 +24,7 @@ class RealEnvironment final : public SeatEnvironment {
                                                    : config::StorageKey{}) {}
   ~RealEnvironment() override { guests_.end_deploy(); }
 
+  const std::string& key_digest() const { return key_digest_; }
   io::PacketPort& port() { return port_; }
   Link& link() { return link_; }
   RestartWatch& restart_watch() { return restart_watch_; }
@@ -212,6 +213,7 @@ class RealEnvironment final : public SeatEnvironment {
   store::InputRing& ring() { return ring_thread_.value().ring(); }
 
   const config::Config& config_;
+  const std::string key_digest_;
   io::PacketPort port_;
   io::InterfaceWatch interface_watch_{[this] { keep_interface(); }};
   bool keeps_ended_server_ = false;

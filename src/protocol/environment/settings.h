@@ -73,6 +73,7 @@ struct Settings {
   bool restarts_server = false;  // see config::Guest::restart
   bool pause_without_arbiter = false;
   bool stores = false;            // see StorePort
+  std::string key_digest;         // tells this machine's storage key from any other
   bool logs_input = false;        // see InputLog
   bool logs_unread_code = false;  // see config::Storage
   Duration save_beside_log_every = kDefaultSaveBesideLogEvery;

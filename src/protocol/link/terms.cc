@@ -41,6 +41,7 @@ std::optional<T> parse_one(const Terms& terms, const char* key) {
 Terms terms_of(const Settings& settings) {
   Terms terms{{"service.when_alone", {settings.pause_when_alone ? "pause" : "serve"}},
               {"service.when_arbiter_lost", {settings.pause_without_arbiter ? "pause" : "serve"}},
+              {"the storage key", {settings.key_digest}},
               {kAllow, {}},
               {kGateway, {}},
               {kSubnet, {}},

@@ -25,6 +25,7 @@ enum class Obstacle : uint8_t {
   kReplicaWithoutStorage,
   kCertificateExpired,
   kSeatAway,
+  kSeatWithoutStorage,
   kOldRuntime,  // only the status has it
 };
 
@@ -38,7 +39,7 @@ struct ObstacleWords {
   const char* sentence;
 };
 
-inline constexpr std::array<ObstacleWords, 19> kObstacleWords = {{
+inline constexpr std::array<ObstacleWords, 20> kObstacleWords = {{
     {"none", ""},
     {"backup_untested",
      "The backup has yet to show that it can reach the clients, and be dialled."},
@@ -86,6 +87,10 @@ inline constexpr std::array<ObstacleWords, 19> kObstacleWords = {{
     {"seat_away",
      "One of the three seats is not heard, or cannot write, so no answer could leave after a "
      "replica's loss. Start the spare or the keeper, and check its disk and its network."},
+    {"seat_without_storage",
+     "The spare or keeper in the third seat has no storage, so after a replica's loss only one "
+     "disk "
+     "would have the answers. Give all machines the same storage.mode."},
     {"old_runtime",
      "The server still has the runtime of 0.1.0, whose writes only Linux 6.7 or later can track. "
      "So "

@@ -37,6 +37,12 @@ static bool is_primary_with_backup(const Replica& replica) {
          replica.session->record().backup && !replica.session->swapping();
 }
 
+static bool third_seat_lacks_storage(const Replica& replica) {
+  const Record& record = replica.session.value().record();
+  return record.disks.size() > 1 &&
+         !std::ranges::all_of(replica.seats.others(), &OtherSeat::stores);
+}
+
 Node::Node(Environment& environment, Settings settings, Time now)
     : replica_(environment, std::move(settings)) {
   replica_.clocks = {now, now};
@@ -179,6 +185,7 @@ Obstacle Node::obstacle() const {
   const Obstacle found = role_->obstacle();
   if (found != Obstacle::kNone || !role_->is_in_step()) return found;
   if (!replica_.seats.is_complete()) return Obstacle::kSeatAway;
+  if (third_seat_lacks_storage(replica_)) return Obstacle::kSeatWithoutStorage;
   return replica_.has_unlike_partner ? Obstacle::kUnlikeSettings : found;
 }
 
@@ -240,7 +247,8 @@ std::optional<std::string> Node::request_switchover(bool confirmed) {
       now.obstacle == Obstacle::kBackupOnTrial ||
       now.obstacle == Obstacle::kPrimaryWithoutArbiter || now.obstacle == Obstacle::kDiskStruck ||
       now.obstacle == Obstacle::kReplicaWithoutStorage || now.obstacle == Obstacle::kSeatAway ||
-      now.obstacle == Obstacle::kUnlikeSettings || now.obstacle == Obstacle::kCertificateExpired;
+      now.obstacle == Obstacle::kSeatWithoutStorage || now.obstacle == Obstacle::kUnlikeSettings ||
+      now.obstacle == Obstacle::kCertificateExpired;
   if (is_allowed && replica_.has_unlike_partner && !confirmed)
     return note_on(Obstacle::kUnlikeSettings);
   if (now.is_protected || is_allowed) {
