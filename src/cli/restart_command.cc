@@ -11,6 +11,7 @@
 #include "daemon/loop/signs_of_life.h"
 #include "io/launch/old_runtimes/old_runtimes.h"
 #include "io/launch/program.h"
+#include "protocol/membership/obstacle.h"
 
 namespace abreast::cli {
 namespace {
@@ -131,7 +132,9 @@ void restart_from_memory(const config::Config& config, const Options& options) {
       demand_room_for_copy(status);
       break;
     }
-    if (status.at("protected")) break;
+    if (status.at("protected") || status.value("obstacle", nlohmann::json()) ==
+                                      replica::words_for(replica::Obstacle::kSeatAway).name)
+      break;
     if (Clock::now() >= end)
       throw Error(
           "Without storage a restart needs a backup, so nothing was restarted. Start another "

@@ -194,6 +194,13 @@ class WithoutStorage(RestartTest):
         lab.kill("primary")
         self.assertEqual(ask(self.connect(lab, 20), "pay()"), (3, 3))
 
+    def test_it_does_not_wait_for_a_keeper_that_is_away(self):
+        lab, _ = self.start_paid()
+        lab.fault("kill keeper")
+        primary = lab.wait_for("the news", lambda now: now.get("obstacle") == "seat_away")["primary"]
+        lab.output_of(primary, "restart", "--yes", "--timeout", "20")
+        self.assertEqual(ask(self.connect(lab, 20), "pay()"), (2, 2))
+
     def test_so_does_one_in_periodic_mode_beside_a_spare(self):
         lab, client = self.start_paid(mode="periodic", spares=1)
         lab.wait_warm(30)
