@@ -131,11 +131,11 @@ Not run at all: backoff, bad_input, both_hear, bulk, changed_settings, clock, co
 | test | cause |
 |---|---|
 | `test_late_disks`: an earlier spare, and the restoration of a lost record | **An old state served** with one disk put back, etcd rolled back or wiped, and the third seat late. Two restarted seats now [wait for the third if etcd has gone back](a-cold-start-without-the-third-seat.md). |
-| `test_power_cuts`: a spare without storage | Two replicas without storage answer while the only machine with a disk is away. They used to wait for it. |
-| `test_pair_rule`: two with a slow card | The sick machine is taken as the joiner ahead of a sound one. |
-| `test_switchover`: a lone primary that is asked to stop | It waits until the keeper is whole, which took over 10 s for a guest of 104 MB. The base seems to be paced even then. |
+| `test_power_cuts`: a spare without storage | Two replicas without storage answer while the only machine with a disk is away. They used to wait for it. [Fixed](a-stored-service-stays-stored.md). |
+| `test_pair_rule`: two with a slow card | The sick machine is taken as the joiner ahead of a sound one. By reading, a loser gave way to the spare only while it heard that, which a slow card prevents. It now does unless the spare has been silent for 3 s. The failure had not recurred before that change either. |
+| `test_switchover`: a lone primary that is asked to stop | It waits until the keeper is whole, which took over 10 s for a guest of 104 MB. The base was paced, and [is no longer](a-keeper-holds-a-tail.md#a-keepers-room-and-the-pace-of-its-base). |
 
-**Failures that have not been traced.** Each showed main loops that waited for a processor, and needs a run on quiet cores: `cut clients` with storage (stalls of 2.7 and 3.8 s), random faults in a fleet, two deploys,
+**Failures that have not been traced.** Each showed main loops that waited for a processor, and needs a run on quiet cores: `cut clients` with storage (stalls of 2.7 and 3.8 s, which did not recur with an optimised build), random faults in a fleet, two deploys,
 saving during compactions, and logins to etcd. The five tests of a failure in two steps had all passed. On the last build four of them failed with six labs at once, and passed with two. The fifth then failed before its fault, since both disks were slow, and the pair was not protected within 10 s. Two long schedules of faults were cut short. The fleet of fifty pairs has not run since the keeper's address was mended.
 
 **Not built**

@@ -9,7 +9,7 @@ P is the primary, L the loser, S a spare and K a keeper. In finds 1 to 5 only on
 
 ### 1. A lone primary makes way only if its guest is stuck
 
-`roles/primary_health.cc:27`, `seats/voting.cc:143`, `roles/standby.cc:59`. Sure. It needs no race, and happens with the default settings.
+**[Fixed](a-lone-primary-makes-way.md),** after tests had shown it. `roles/primary_health.cc:27`, `seats/voting.cc:143`, `roles/standby.cc:59`. Sure. It needs no race, and happens with the default settings.
 
 1. P's link to L dies. K votes for P, and keeps.
 2. P's disk fails, and its process lives. Nothing is cleared any more, since `without_backup` is the lesser of its own hold and the keeper's (`durable/durability.cc:80`).

@@ -9,8 +9,8 @@ std::vector<std::string> risks_of(const replica::Status& status) {
   if (!storage.is_on()) risks.emplace_back(kRiskOfNoStorage);
   if (storage.disks_that_count.size() == 1) {
     risks.push_back("Only the disk of " + storage.disks_that_count.front() +
-                    " has all that clients were told. After a power cut, the service can come "
-                    "back only from that disk.");
+                    " counts. If it is lost, the service can come back only with what a keeper "
+                    "holds.");
   }
   if (status.record && status.record->serves_alone) risks.emplace_back(kRiskOfServingAlone);
   return risks;
