@@ -4,8 +4,10 @@ import os
 import shutil
 import time
 
+from lab import switch
 from lab.layout import MEMBERS
 from lab.single_faults import wait_steady
+from lab.state import State
 from support.obliging import ask
 from test_power_cuts import SERVES_WITHIN_S, PowerCutTest
 
@@ -47,6 +49,28 @@ class DisksWithoutRecord(PowerCutTest):
         for words in ("wipe k", "restart"):
             lab.fault(words)
         self.assertIn("may still be on the disk of a", lab.abreast("a", "create", "--yes").stderr)
+
+    def create_on_a_new_disk(self, third, **options):
+        """Neither etcd nor that machine knows of the two others, which are waiting for it."""
+        lab, number = self.start_counter(**options)
+        self.assertEqual(number(), 1)
+        wait_steady(lab)
+        for words in ("kill all", "wipe a", "wipe arbiter"):
+            lab.fault(words)
+        self.boot(lab, "b", third)
+        lab.wait_for("the note", lambda now: "service is down" in note_of(now, "b"), 20)
+        with State.edit(lab.layout) as state:
+            state.nodes["a"].silent = False
+            switch.apply_cuts(state)
+        self.assert_refused(lab.abreast("a", "create", "--yes"), "may still be on the disk of")
+        lab.fault("restart")
+        self.assertEqual(number(), 2)
+
+    def test_and_on_a_new_disk_beside_a_keeper(self):
+        self.create_on_a_new_disk("k")
+
+    def test_or_beside_a_spare_that_no_file_names(self):
+        self.create_on_a_new_disk("c", spares=1)
 
     def test_after_a_rollback_the_latest_disk_serves(self):
         lab, number = self.start_counter()

@@ -19,8 +19,8 @@ inline constexpr Duration kListingTimeout = 2s;
 std::string etcd_folder(const config::Config& config);
 std::string record_key(const config::Config& config);
 std::string presence_key(const config::Config& config);  // of a fleet's machine
-// Beside a record stand the notices of replicas that have yet to move to this etcd, one key for
-// each machine. Earlier releases have left other keys there too.
+// Beside a record stand the notices of machines that know a record which this etcd lacks, one key
+// for each. Earlier releases have left other keys there too.
 std::string notice_key(const config::Config& config);
 bool is_notice(const std::string& key);
 

@@ -11,6 +11,8 @@
 
 namespace abreast::daemon {
 
+constexpr uint64_t kNoticeId = UINT64_MAX - 3;  // below that of restart_order.cc
+constexpr Duration kPostNoticeEvery = 500ms;    // `create` waits for twice as long
 // A seat says everything again and again, so what would only queue is dropped.
 constexpr size_t kMaxUnsentToSeatBytes = 64 << 10;
 
@@ -90,10 +92,25 @@ void SeatEnvironment::ask_machine(uint64_t id, const std::string& address) {
 std::optional<std::pair<uint64_t, io::EtcdReply>> SeatEnvironment::take_arbiters_reply(
     replica::Node& node) {
   while (auto reply = etcd_.poll()) {
-    if (!stop_watch_.on_reply(reply->first, reply->second, node.record(), Clock::now()))
-      return reply;
+    const auto& [id, answer] = *reply;
+    if (id == kNoticeId || stop_watch_.on_reply(id, answer, node.record(), Clock::now())) continue;
+    if (id < kNoticeId && answer.outcome != io::EtcdReply::Outcome::kUnknown && !answer.value)
+      post_notice(node);
+    return reply;
   }
   return std::nullopt;
+}
+
+// etcd has lost the record, and `create` on a machine with a new disk may know nobody to ask.
+void SeatEnvironment::post_notice(const replica::Node& node) {
+  if (Clock::now() < notice_posted_at_ + kPostNoticeEvery) return;
+  notice_posted_at_ = Clock::now();
+  replica::Testimony own = replica::decode_testimony(node.testimony()).value();
+  if (!own.record) own.record = own.latest_seen;
+  if (!own.record || own.record->disks.empty()) return;
+  etcd_.submit(kNoticeId, {.key = notice_key(config_),
+                           .kind = io::EtcdRequest::Kind::kOverwrite,
+                           .new_value = encode_testimony(own)});
 }
 
 std::vector<std::string> SeatEnvironment::advice(const replica::Node& node) const {

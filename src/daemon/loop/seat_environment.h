@@ -71,12 +71,14 @@ class SeatEnvironment : public replica::Environment {
                   const io::EtcdAccess& access);
 
   void dial_seats();
+  void post_notice(const replica::Node& node);
 
   const config::Config& config_;
   Doorbell doorbell_;
   WallClockReader wall_clock_;
   io::EtcdWorker etcd_;
   StopWatch stop_watch_{config_, etcd_};
+  Time notice_posted_at_ = Time::min();
   io::LinkBroker broker_;
   replica::Node* hearer_ = nullptr;  // during deliver_seat_messages()
   io::SeatLines seat_lines_;

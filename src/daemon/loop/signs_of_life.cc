@@ -223,6 +223,8 @@ void ask_machines(const config::Config& config, const std::set<std::string>& fir
     std::ranges::for_each(testimony->acquaintances, ask);
     std::ranges::for_each(addresses_in(testimony->latest_seen), ask);
     note_disks(testimony->latest_seen, census);
+    if (!testimony->record && testimony->last_commit != store::Position{})
+      census.disks.insert(testimony->witness.name);
     if (!testimony->record) {
       census.spares.push_back(*testimony);
     } else if (is_here) {
@@ -243,6 +245,7 @@ Census take_census_from(const config::Config& config, std::set<std::string> addr
   addresses.merge(addresses_in(census.kept));
   note_disks(census.kept, census);
   for (const replica::Record& record : census.remembered) note_disks(record, census);
+  if (config.service.keeper) addresses.insert(config.service.keeper->text());
   if (config.in_fleet()) add_fleets_machines(config, addresses);
   ask_machines(config, addresses, census);
   return census;

@@ -308,6 +308,28 @@ TEST_F(RevertedMachineTest, LonePrimaryGivesNoAnswerAtAll) {
   EXPECT_THAT(pair.machine('A').status().note, HasSubstr("has been put back"));
 }
 
+class LeavingKeeperTest : public support::PairFixture {};
+
+TEST_F(LeavingKeeperTest, StaysWithTheLastCopyThoughThePrimaryDies) {
+  pair.kill('B');
+  pair.run(1s);
+  ASSERT_EQ(ask("x"), "x");
+  pair.machine('C').node().leave();
+  pair.run(100ms);
+  pair.kill('A');
+  EXPECT_FALSE(pair.run_until([&] { return pair.machine('C').node().may_end(); }, 10s));
+}
+
+TEST_F(LeavingKeeperTest, GoesOnceAPairHasTheStateAgain) {
+  pair.kill('B');
+  pair.run(1s);
+  pair.machine('C').node().leave();
+  pair.run(100ms);
+  ASSERT_FALSE(pair.machine('C').node().may_end());
+  pair.restart('B');
+  EXPECT_TRUE(pair.run_until([&] { return pair.machine('C').node().may_end(); }));
+}
+
 class OtherHistoryTest : public support::PairFixture {
  protected:
   Record fresh_start() {

@@ -139,6 +139,8 @@ void Seats::read_disk() {
     return;
   }
   const bool is_first = !std::exchange(is_open_, true);
+  if (is_first && status.is_damaged)
+    environment_.log("This machine has lost its seat. " + status.trouble);
   if (!status.promise || status.promise->text == synced_text_) return;
   synced_text_ = status.promise->text;
   synced_ = decode_oath(synced_text_);
@@ -420,10 +422,16 @@ bool Seats::primary_is_stalled() const {
   return primary != nullptr && primary->stance.is_stalled != 0;
 }
 
+// A primary that has just died leaves the loser in need of this tail, and of this vote.
 bool Seats::is_relied_on() const {
-  const Seat* seat = record_ ? record_->seat_with(own_.stance.seat_id) : nullptr;
+  if (!record_) return false;
+  const store::Holding& tail = own_.stock.tail;
+  if (!settings_.stores && !tail.is_empty() && tail.last() >= table().floor() &&
+      !table().pair_holds(tail.last()))
+    return true;
+  const Seat* seat = record_->seat_with(own_.stance.seat_id);
   return seat != nullptr && seat->keeps && !record_->backup &&
-         table().holder_of(Place::kPrimary) != nullptr;
+         std::ranges::any_of(others_, &OtherSeat::is_heard);
 }
 
 bool Seats::is_fenced(const Record& record) const {

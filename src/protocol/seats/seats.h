@@ -113,7 +113,7 @@ class Seats {
 
   bool primary_is_lost() const;
   bool primary_is_stalled() const;  // by its own word
-  // A living primary has no backup, and this seat keeps its commits.
+  // This seat keeps commits that another machine needs, or that would end with this process.
   bool is_relied_on() const;
   // A Welcome of that record must be refused.
   bool is_fenced(const Record& record) const;
