@@ -28,6 +28,8 @@ The primary and the newcomer had then answered in the old epoch, and the late cl
 
 To demand that neither has promised would bring the outage back, since the loser claims as soon as the primary dies.
 
+The first third seat is taken in the same way. A fresh seed had a backup lose its seat just after its primary had voted for it, and the keeper then waited for ever for a primary that backs the record.
+
 ## Tests
 
 `FourthMachineTest` in [seats_test.cc](../src/protocol/seats/seats_test.cc). The model's search with a fourth machine now asserts `a_seating_outlives_any_death`, and grew from 1.2 to 5.9 million states.

@@ -62,7 +62,7 @@ class DisksWithoutRecord(PowerCutTest):
         with State.edit(lab.layout) as state:
             state.nodes["a"].silent = False
             switch.apply_cuts(state)
-        self.assert_refused(lab.abreast("a", "create", "--yes"), "may still be on the disk of")
+        self.assertIn("may still be on the disk of", lab.abreast("a", "create", "--yes").stderr)
         lab.fault("restart")
         self.assertEqual(number(), 2)
 

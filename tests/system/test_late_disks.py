@@ -54,11 +54,12 @@ class ForgottenClaim(PowerCutTest):
 
 class LateDisks(PowerCutTest):
     def boot_an_old_copy_alone(self, **options):
-        """Says whether it serves. etcd was away, and so can't tell that it is old."""
+        """Says whether it serves. etcd and the keeper were away, and so can't tell that it is old."""
         lab, count = self.start_counter(**options)
         self.assertEqual(count(), 1)
         wait_steady(lab)
-        lab.fault("cut arbiter")
+        for words in ("cut arbiter", "pause keeper"):
+            lab.fault(words)
         put_back = self.copy_disk(lab, "a")
         self.assertEqual(count(), 2)
         for words in ("kill all", "heal"):

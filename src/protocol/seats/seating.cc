@@ -7,9 +7,16 @@ namespace {
 
 constexpr Duration kSeatIsGivenAwayAfter = 5s;
 
-bool consents(const Word* word) {
-  return word != nullptr && word->stance.backs_record() &&
+bool has_synced(const Word* word) {
+  return word != nullptr && word->stance.memory == Memory::kSure &&
          word->stance.synced_record == word->stance.record;
+}
+
+bool consents(const Word* word) { return has_synced(word) && word->stance.backs_record(); }
+
+Ballot to_nobody(const Ballot& one, const Ballot& other) {
+  const auto [restoration, epoch] = std::max(one.term(), other.term());
+  return {restoration, epoch};
 }
 
 bool is_backup(const Record& record, const std::string& name) {
@@ -127,18 +134,15 @@ std::optional<Inheritance> by_predecessor(const Table& table, const Seat& own) {
   if (own.predecessor == 0 || former == table.acquaintances.all().end()) return std::nullopt;
   for (const Seat& seat : table.record.seats) {
     const Word* word = table.sitting_in(seat);
-    if (word == nullptr || word->stance.memory != Memory::kSure ||
-        word->stance.synced_record != word->stance.record)
-      continue;
+    if (!has_synced(word)) continue;
     // A primary's own commits may never have been cleared, but the epoch began with all that were.
     const store::Position theirs =
         word->stance.place == Place::kPrimary
             ? store::Position{table.record.restoration, table.record.epoch, 0}
             : word->stock.last_commit();
     const Word& its = former->second.word.value();
-    const Ballot latest =
-        std::ranges::max(word->stance.promised, its.stance.promised, {}, &Ballot::term);
-    return {{std::max(theirs, its.stock.last_commit()), {latest.restoration, latest.epoch}}};
+    const Ballot promised = to_nobody(word->stance.promised, its.stance.promised);
+    return {{std::max(theirs, its.stock.last_commit()), promised}};
   }
   return std::nullopt;
 }
@@ -159,13 +163,14 @@ std::optional<std::vector<Seat>> wanted_seats(const Table& table) {
   return wanted ? wanted : brought_up_to_date(table);
 }
 
-// While there were only two seats, each epoch took the primary's, and so its consent is enough.
+// While there were only two seats, each epoch took the primary's, and so its word is enough,
+// whatever it has promised.
 std::optional<Inheritance> inheritance(const Table& table) {
   const std::vector<Seat>& seats = table.record.seats;
   const auto own = std::ranges::find(seats, table.own.stance.seat_id, &Seat::id);
   if (own == seats.end()) return std::nullopt;
   const Word* primary = table.holder_of(Place::kPrimary);
-  store::Position floor;
+  Inheritance inherited;
   const store::Position epoch_began{table.record.restoration, table.record.epoch, 0};
   bool has_consent = false;
   for (const Seat& seat : seats) {
@@ -173,16 +178,19 @@ std::optional<Inheritance> inheritance(const Table& table) {
     const Word* word = table.sitting_in(seat);
     const bool is_excused = table.is_vacant(seat) && primary != nullptr;
     const bool is_needed = seat.name == table.record.primary.name || own->predecessor != 0;
-    if (!consents(word)) {
+    if (own->predecessor == 0 ? !has_synced(word) : !consents(word)) {
       if (is_needed && !is_excused) return by_predecessor(table, *own);
       continue;
     }
     has_consent = true;
+    if (word->stance.promised.is_beyond(word->stance.record))
+      inherited.promised = to_nobody(inherited.promised, word->stance.promised);
     // Only a living primary that has cleared a commit itself knows what was cleared last.
     const bool floor_is_current = primary != nullptr && primary->stock.floor >= epoch_began;
-    if (!floor_is_current && word != primary) floor = std::max(floor, word->stock.last_commit());
+    if (!floor_is_current && word != primary)
+      inherited.floor = std::max(inherited.floor, word->stock.last_commit());
   }
-  return has_consent ? std::optional(Inheritance{floor}) : std::nullopt;
+  return has_consent ? std::optional(inherited) : std::nullopt;
 }
 
 bool has_forked(const Record& other, const Record& own, const std::string& name) {

@@ -319,6 +319,24 @@ TEST_F(SeatsTest, WipedMachineHasNoSeatWithoutTheConsentOfBothOthers) {
   EXPECT_TRUE(all['A'].seats.is_complete());
 }
 
+TEST_F(SeatsTest, FirstThirdSeatIsTakenThoughThePrimaryHasVotedForABackupThatIsGone) {
+  all.kill('C');
+  std::erase_if(all.record.seats, [](const Seat& seat) { return seat.name == "C"; });
+  ++all.record.revision;
+  all['A'].seats.learn(all.record);
+  all.run(100ms);
+  ASSERT_EQ(all.claim('B', kGuestOfEpoch1), Claim::kWon);
+  all.kill('B');
+  all.start('C');
+  all.run(10ms);
+  all.record.seats.push_back({"C", "C", all['C'].stance().seat_id});
+  ++all.record.revision;
+  all['A'].seats.learn(all.record);
+  all.run(500ms);
+  EXPECT_FALSE(all['C'].stance().backs_record());
+  EXPECT_EQ(all.claim('A', kGuestOfEpoch1), Claim::kWon);
+}
+
 TEST_F(SeatsTest, WipedMachineDoesNotElectTheLoser) {
   leave_b_behind();
   all.kill('A');
