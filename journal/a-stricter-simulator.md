@@ -26,6 +26,7 @@ The outages that lasting faults found beyond the reading's:
 - Its disk failed just before the record changed, so it never consented to naming a keeper.
 - It won a vote and couldn't sync its promise. Its heartbeats stayed healthy, so its backup waited. A full disk does that too, while the store still finds room in its own files.
 - Its guest hung while the standby was joining. The standby waited for a cut for ever, and never claimed.
+- A primary with no anchor put its keeper off for as long as it had a joiner. That had caught up, and could not be enrolled, since its restarted seat could not hear the third.
 - A recovery waited for a better offer from a machine that couldn't reach etcd.
 
 The two deadlocks:
@@ -59,6 +60,7 @@ If it has begun a later epoch than theirs, they still take its record for a late
 
 - A lone primary that is mute but hears the clients can't tell that from a dead gateway. With its link's lanes blocked too, nobody serves.
 - A primary that loses etcd and only its image's lane can't put its backup out, and the backup sees nothing wrong.
+- A backup whose disk has failed can't promise an epoch. If the primary's server then crashes, it keeps its place, and the primary's machine doesn't recover. So no fault lasts beside crashing requests.
 - With `when_alone = "pause"`, a primary that nobody can join doesn't make way.
 - No overload reaches the parting for `kImage`. Only `controller_test` shows that verdict.
 - After a join beside a disk or a keeper, every stream may have gaps, so little is left of that one check. Values are still compared.

@@ -15,9 +15,9 @@ static int number_of(const replica::Release& release) {
 void Deploys::advance(bool is_awaited) {
   if (!world_.scenario.deploys) return;
   Host* primary = world_.oracle->primary();
+  signals_.advance(primary);
   if (primary == nullptr) return;
   if (primary->status().serving) check_serves(*primary);
-  signals_.advance(*primary);
   if (world_.winding_down || (world_.now() < next_at_ && !is_awaited)) return;
   Random& random = world_.random;
   next_at_ = world_.now() + random.up_to(world_.faults->over() ? 4s : 1500ms);

@@ -208,7 +208,8 @@ bool Faults::is_of_one_machine(Kind kind) {
 // Not if it is over at once, or the settings say to pause for it, or nothing could show it.
 bool Faults::may_last(Kind kind, const Host& victim) const {
   const replica::Settings& settings = world_.scenario.settings;
-  if (!world_.scenario.faults_may_last) return false;
+  // A server that crashes is a fault of another machine's too.
+  if (!world_.scenario.faults_may_last || world_.scenario.crash_takes) return false;
   if (settings.pause_when_alone && world_.scenario.machines == 2 && victim.runs_guest())
     return false;
   const bool is_only_one = left_ == 0 && lasting_.empty();

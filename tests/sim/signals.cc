@@ -5,16 +5,18 @@
 
 namespace abreast::sim {
 
-void Signals::advance(Host& primary) {
-  if (const GuestMemory* state = primary.state(); state != nullptr && primary.status().serving) {
-    world_.require(state->last_signal >= confirmed_ || world_.oracle->has_revived(),
-                   "signal: {} serves without one that was confirmed", primary.name());
+void Signals::advance(Host* primary) {
+  if (primary != nullptr && primary->status().serving) {
+    world_.require(primary->state()->last_signal >= confirmed_ || world_.oracle->has_revived(),
+                   "signal: {} serves without one that was confirmed", primary->name());
   }
   if (command_ &&
       (!command_->host->running() || command_->host->incarnation() != command_->incarnation))
     command_.reset();
   if (world_.winding_down || world_.now() < next_at_) return;
-  if (!command_) command_ = Command{&primary, primary.incarnation()};
+  // A command goes on asking its machine, and so sees that lose its place.
+  if (!command_ && primary == nullptr) return;
+  if (!command_) command_ = Command{primary, primary->incarnation()};
   command_->host->operate([this, host = command_->host](replica::Node& node) {
     if (command_ && command_->host == host) step(*command_, node);
   });

@@ -11,7 +11,7 @@ class Signals {
   explicit Signals(World& world) : world_(world) {}
 
   // Call it every few milliseconds. No signal that the operator was told of may be undone.
-  void advance(Host& primary);
+  void advance(Host* primary);  // if there is one
 
  private:
   struct Command {

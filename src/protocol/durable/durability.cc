@@ -113,7 +113,8 @@ void Durability::lead(const Situation& situation) {
 }
 
 void Durability::keep_keeper(const Situation& situation) {
-  if (situation.has_joiner) joiner_expected_at_ = clocks_.awake;
+  // One that has caught up and is not enrolled may never be, as when its seat can't hear the third.
+  if (situation.has_joiner && (is_paired_ || twin_has_ == 0)) joiner_expected_at_ = clocks_.awake;
   if (wants_keeper(situation)) {
     keeper_.advance(situation.record, situation.seats, situation.last_cut,
                     /*must_store=*/is_half_stored_);
