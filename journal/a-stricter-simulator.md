@@ -61,6 +61,7 @@ If it has begun a later epoch than theirs, they still take its record for a late
 - A lone primary that is mute but hears the clients can't tell that from a dead gateway. With its link's lanes blocked too, nobody serves.
 - A primary that loses etcd and only its image's lane can't put its backup out, and the backup sees nothing wrong.
 - A backup whose disk has failed can't promise an epoch. If the primary's server then crashes, it keeps its place, and the primary's machine doesn't recover. So no fault lasts beside crashing requests.
+- With `restarts=true` and overlapping faults, 2 of 1,000 seeds fail. In one, the backup has lost etcd for good and so never reads the order, which the primary obeys. In the other, a segment of no known stream leaves after a restart and two revivals. That was not traced.
 - With `when_alone = "pause"`, a primary that nobody can join doesn't make way.
 - No overload reaches the parting for `kImage`. Only `controller_test` shows that verdict.
 - After a join beside a disk or a keeper, every stream may have gaps, so little is left of that one check. Values are still compared.

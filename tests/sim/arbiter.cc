@@ -121,11 +121,17 @@ void Arbiter::heed_limits(const Host& host, const Record& next) {
       promises_[{next.restoration, next.epoch}][claim->stance.claim.claimant],
       [&](size_t voter) { return voter != host.index() && holders.is_put_back(voter); });
   const bool has_missed_epoch = claim->stance.record.epoch < latest_.epoch;
+  // To those that are up, that is the same as a power cut at that moment.
+  const bool looks_like_power_cut =
+      is_as_last_written_ && std::ranges::any_of(next.seats, [&](const replica::Seat& seat) {
+        return !world_.hosts.at(seat.name.at(0) - 'a')->answers(host);
+      });
   if (next.restoration < latest_.restoration) {
     world_.count("limit: the arbiter forgot a revival, of which two seats had not heard");
     world_.no_evidence_was_left = true;
-  } else if (has_missed_epoch && claim->stance.is_replica() && has_forgetful_voter) {
-    world_.count("limit: a voter's disk and the arbiter went back beside a replica that lived on");
+  } else if (has_missed_epoch && has_forgetful_voter &&
+             (claim->stance.is_replica() || looks_like_power_cut)) {
+    world_.count("limit: a voter's disk and the arbiter went back together");
     world_.no_evidence_was_left = true;
   } else if (!claim->stance.is_replica() &&
              holders.nothing_is_beyond(host, claim->stance.claimed_state)) {
@@ -171,6 +177,9 @@ Arbiter::State Arbiter::choose_snapshot() {
 
 void Arbiter::roll_back() {
   const State old = choose_snapshot();
+  is_as_last_written_ = std::ranges::none_of(cluster_.states, [&](const State& state) {
+    return state.text == old.text && state.version > old.version;
+  });
   if (old.text != cluster_.states.back().text) world_.count("rollbacks to another record");
   restart_from(old);
 }

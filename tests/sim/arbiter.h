@@ -65,7 +65,8 @@ class Arbiter {
   Time down_until_{};
   uint64_t restarts_ = 0;
   uint64_t splits_ = 0;
-  replica::Record latest_;  // of all that have been written, even if it has been lost
+  bool is_as_last_written_ = false;  // it went back to the last moment of some record
+  replica::Record latest_;           // of all that have been written, even if it has been lost
   std::map<Epoch, replica::Member> winners_;
   std::map<Epoch, std::map<uint64_t, std::set<size_t>>> promises_;  // machines, by claimant
 };
