@@ -153,7 +153,7 @@ class DeadDisks(BadDiskTest):
         client = self.connect(lab, timeout_s=30)
         ask(client, COUNTER)
         lab.wait_protected(PROTECTED_WITHIN_S)
-        self.assertEqual(self.cut_power(lab, damage, protected=False)["primary"], "b")
+        self.cut_power(lab, damage, protected=False)  # either may serve, since a can fetch a sound copy
         self.assertEqual(ask(client, "next(numbers)"), 1)
 
 

@@ -3,6 +3,7 @@
 
 #include "protocol/flow/tuning.h"
 #include "protocol/roles/backup.h"
+#include "protocol/roles/spare.h"
 #include "protocol/roles/standby.h"
 
 namespace abreast::replica {
@@ -25,8 +26,8 @@ void Backup::keep_authority() {
   }
   keep_session();
   if (unlike_twin_ && successor() == RoleName::kSpare) {
-    replica_.environment.fail(
-        fmt::format("This machine cannot be the twin of {}: {}.", primary_.name, *unlike_twin_));
+    end_unless_keeping(replica_, fmt::format("This machine cannot be the twin of {}: {}.",
+                                             primary_.name, *unlike_twin_));
   }
   if (successor()) return;
   replica_.session->advance(switchover_is_wanted() ? kUrgentTouchEvery

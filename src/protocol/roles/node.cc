@@ -397,10 +397,10 @@ void Node::on_message(Bytes bytes) {
   if (!message || !role_->on_message(*message)) {
     std::optional<std::string> mismatch = version_mismatch(bytes);
     // Only a replica without state may give up: any other is better off just dropping the link.
-    if (mismatch && !replica_.session && !role_->is_being_fed()) {
-      return replica_.environment.fail(
-          fmt::format("This machine cannot join the primary: {}.", *mismatch));
-    }
+    if (mismatch && !replica_.session && !role_->is_being_fed() &&
+        end_unless_keeping(replica_,
+                           fmt::format("This machine cannot join the primary: {}.", *mismatch)))
+      return;
     role_->on_link_down(mismatch.value_or("it sent a message that made no sense"));
   }
   change_role();

@@ -30,6 +30,19 @@ constexpr Duration kCopyOutlastsJoinsFor = 10s;
 
 }  // namespace
 
+bool end_unless_keeping(Replica& replica, const std::string& sentence) {
+  const Word& own = replica.seats.own_word();
+  const std::optional<Record>& record = replica.seats.record();
+  const Seat* seat = record ? record->seat_with(own.stance.seat_id) : nullptr;
+  if (seat == nullptr || (!seat->keeps && own.stock.tail.is_empty())) {
+    replica.environment.fail(sentence);
+    return true;
+  }
+  replica.join_failed_at = replica.clocks.now + kAskAgainIfUnlike;
+  replica.environment.log(sentence + " It goes on for as long as it keeps commits.");
+  return false;
+}
+
 // All but the guest's process, and the member that this machine is.
 static void give_up_place(Replica& replica) {
   replica.egress.silence();
@@ -513,7 +526,10 @@ bool Spare::on_welcome(const Welcome& welcome, uint64_t epoch) {
       !takes_up_files(welcome.fingerprint, welcome.record.primary.address))
     return true;
   if (auto obstacle = obstacle_to_twin(welcome.fingerprint, welcome.mode)) {
-    environment.fail(fmt::format("This machine cannot be the twin of {}: {}.", primary, *obstacle));
+    unlike_pair_ = fmt::format("This machine cannot be the twin of {}: {}.", primary, *obstacle);
+    if (end_unless_keeping(replica_, *unlike_pair_)) return true;
+    set_note(*unlike_pair_);
+    hang_up();
     return true;
   }
   replica_.other_spare_fed_at = Time::min();
@@ -567,9 +583,9 @@ Warmth Spare::warmth() const {
 }
 
 void Spare::on_guest_lost(const std::string& how) {
-  if (!replica_.guest && !replica_.environment.fall_back_on_kept_files()) {
-    return replica_.environment.fail(fmt::format("The guest {} before it could start.", how));
-  }
+  if (!replica_.guest && !replica_.environment.fall_back_on_kept_files() &&
+      end_unless_keeping(replica_, fmt::format("The guest {} before it could start.", how)))
+    return;
   become(RoleName::kSpare, fmt::format("The waiting guest {}; starting another.", how));
 }
 

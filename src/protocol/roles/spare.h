@@ -9,6 +9,11 @@
 
 namespace abreast::replica {
 
+// Ends the process of a machine that can be no replica, or else returns false: its seat keeps
+// commits, which need no twin, and may be the only copy (rule 16). It then joins no pair for a
+// while.
+bool end_unless_keeping(Replica& replica, const std::string& sentence);
+
 class Spare : public Role {
  public:
   // Throws away whatever the replica had, and starts a new guest. But a stale standby whose guest

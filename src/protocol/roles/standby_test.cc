@@ -214,6 +214,17 @@ TEST_F(StandbyTest, OneThatCannotReachTheArbiterOffersNoStateAndSoKeepsNobodyWai
   EXPECT_TRUE(pair.run_until(offers, 200ms));
 }
 
+TEST_F(StandbyTest, ASpareThatCanBeNoTwinGoesOnForAsLongAsItKeepsCommits) {
+  start(Warmth::kNone);
+  pair.kill('C');
+  b().fingerprint.hashes["programs"] = {2};
+  b().node().on_guest_lost("was killed");
+  pair.run(15s);
+  EXPECT_EQ(b().failure, std::nullopt);
+  EXPECT_THAT(b().status().note, testing::HasSubstr("cannot be the twin"));
+  EXPECT_LT(wait_for_answer(), 100ms);
+}
+
 class LateEnrolment : public StandbyTest {
  protected:
   // A has asked for that, and the arbiter has yet to get the request.
