@@ -32,6 +32,8 @@ Seats are still known by their first address, so the protocol has not changed.
 | And a tail? | Both; once the first has stalled; by probes | An empty message goes each 50 ms, and a path is left after 120 ms without an ACK. So that is known before the vote ends. Both would send each commit over etcd's network. |
 | What of the dead path's messages, when it returns? | Reset that line; number the messages | Numbers. A reset doesn't recall what a paused process has yet to read, and a late start of an old session could cut a keeper's log back. |
 
+The server's files go by a connection of their own, which at first knew only the link. So a spare that won with the link dead could never answer. It now gives them by the path that works. A machine that lacks them still asks by the link.
+
 A keeper takes the third seat from an idle spare. Before, whoever called first had it. If that was the spare, a replica's death left the keeper without a seat for 5 s: `warm-spare` was protected after 5.4 s.
 
 ## The keeper's process

@@ -169,7 +169,7 @@ class RealEnvironment final : public SeatEnvironment {
   bool forget_release() override { return guests_.forget_release(); }
   const std::string& guest_files() const override { return guests_.origin().kept_folder(); }
   void give_files(const std::string& address, const std::vector<std::string>& sets) override {
-    courier().give(address, sets, upkeep().credentials());
+    courier().give(seat_lines().address_to_call(address), sets, upkeep().credentials());
   }
   replica::Work giving() override { return courier().giving(); }
   void prepare_next_guest(const replica::NextGuest& next) override;

@@ -71,6 +71,16 @@ std::string SeatLines::trouble_with(const config::SocketAddress& seat, SeatPath 
   return wanted == nullptr || has_sound_line(seat, path) ? "" : wanted->failure;
 }
 
+std::string SeatLines::address_to_call(const std::string& seat) const {
+  for (const Wanted& each : wanted_) {
+    if (each.seat.text() == seat && each.path == SeatPath::kSecond &&
+        has_sound_line(each.seat, SeatPath::kSecond) &&
+        !has_sound_line(each.seat, SeatPath::kFirst))
+      return each.address.text();
+  }
+  return seat;
+}
+
 // The oldest, so that one which the other seat has dialled later breaks no order.
 SeatLines::Line* SeatLines::line_in_use(const config::SocketAddress& seat, SeatPath path) {
   const auto found = std::ranges::find_if(lines_, [&](const Line& line) {

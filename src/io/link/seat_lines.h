@@ -38,6 +38,9 @@ class SeatLines {
   std::string trouble_with(const config::SocketAddress& seat,
                            SeatPath path = SeatPath::kFirst) const;
 
+  // For other connections to that seat: its second address, if only that path has a sound line.
+  std::string address_to_call(const std::string& seat) const;
+
   // Messages keep their order, and have no gap for as long as one line carries them. One is dropped
   // if there is no line, or if over `most_unsent_bytes` are waiting.
   void send(const config::SocketAddress& seat, Bytes message, size_t most_unsent_bytes = SIZE_MAX);
