@@ -56,6 +56,16 @@ The simulator met it in 2 of 7,500 seeds, once its hasty operator revived a prim
 There the machine that returned took the others' record for a later one of its own history, or waited without a word. It can tell, since it has seated nobody, and so nobody can have followed it. It now keeps its state and says what to do.
 If it has begun a later epoch than theirs, they still take its record for a later one of their history. The command's question warns of that.
 
+## Fresh seeds
+
+The machine was shared, so the aim of 200,000 was missed. At `93f72c00` 14,500 ran, and 2 failed. Just before it 9,000 ran, and 1 failed. None is excused.
+
+| seed | what happened |
+|---|---|
+| 12000669 | **Lost answers.** An operator revives a primary that is cut off, which leaves one seat. Its disk is put back before it has seated anybody. It then serves that older state as the revival, though it hears two machines that have a later one |
+| 12004972 | An offer of window is taken back. It was not compared with [bug 217](bug-217-a-new-backup-took-back-some-window.md) |
+| 11000085 | Without storage, the backup is killed and the arbiter goes back. The primary is voted for, and yet never puts its record back. Not traced |
+
 ## Still not demanded
 
 - A lone primary that is mute but hears the clients can't tell that from a dead gateway. With its link's lanes blocked too, nobody serves.
