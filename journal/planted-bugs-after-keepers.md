@@ -34,3 +34,13 @@ A lone primary's lease from the arbiter, and from a second seat. That a claimant
 No test at all failed without the bound on a tail, and only unrelated ones without either lease. Each has a test now.
 
 The seven aims that had lost their bugs became tests. `nobody_is_left_to_tell` at once found an outage, in which all three seats had promised an epoch whose record the arbiter had lost.
+
+## What fresh seeds found last
+
+None of these is fixed.
+
+| run | what the trace shows |
+|---|---|
+| `sim_crashing_requests`, seed 274297382938598 at `71ed1d89` | **An outage, with nothing lost.** The backup's disk has failed for good, and then the primary's guest dies. The backup has both votes, and can't sync its own promise. The other two hear a backup, and wait for it. It should say that it makes way, as a primary does. |
+| `sim_overload`, seed 274297382938937 at `71ed1d89` | The network has been full for 2 s as the record names a new primary, which has yet to hear of that, and so doesn't say `congested`. |
+| `--set restarts=true --set stores=true` with overlapping faults, 2 of 400 seeds, just before `d96fc5f5` | In 222911105990894 a restart, a loss of power and a wiped arbiter leave the one machine with the state waiting for etcd. In 222911105990977 an operator revives a server that has just been restarted, and the check of P2 fails. That may be the simulator's taking the new server's ledger, but was not traced. So `sim_restarts` has only single faults. |
