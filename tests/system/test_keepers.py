@@ -136,7 +136,7 @@ class ALonePrimaryMakesWay(KeeperTest):
         self.cut_etcd(lab, primary)
         self.assertEqual(count(), 21)
         lab.fault(f"fail-disk {primary}")
-        self.assert_replaced(lab, count, primary)
+        self.assertEqual(count(), 22)  # By the backup, unless a late disk has had the record name the keeper already.
 
 
 class TheKeeperFails(KeeperTest):

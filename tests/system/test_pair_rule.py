@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from lab.layout import FRONT, LINK, port
+from lab.layout import ARBITER, FRONT, LINK, LINK_PORT, port
 from lab.single_faults import wait_steady
 from lab.status import is_paired
 from support.faults import FaultTest
@@ -141,6 +141,11 @@ class PairRule(FaultTest):
                 lab.wait_for("the news", lambda now: now["machines"][before["backup"]]["storage"]["state"] == "slow")
             shaper = f"tc qdisc replace dev {port(spare, LINK)} root tbf rate 1mbit burst 16k limit 64k"
             self.assert_succeeds(lab.run_on("switch", shaper.split()))
+            # By its second network the spare would soon keep the whole state, and then the backup may end.
+            rules = "; ".join(f"iifname {ARBITER} tcp {end} {LINK_PORT} drop" for end in ("sport", "dport"))
+            chain = "chain in_way { type filter hook input priority 0; %s; }" % rules
+            for name in before["primary"], before["backup"]:
+                self.assert_succeeds(lab.run_on(name, ["nft", f"table ip one_network {{ {chain}; }}"]))
             lab.fault("restart")
             time.sleep(2)
             lab.fault(f"stop {before['backup']}")
