@@ -7,6 +7,9 @@
 namespace abreast::replica {
 
 void Primary::update_clearance() {
+  // The record has put the backup out, and keep_session() has yet to drop it. Nothing more is
+  // cleared until then.
+  if (stage_ >= PartnerStage::kEnrolled && !session_.record().backup) return;
   Seats& seats = replica_.seats;
   OutputGate& gate = replica_.outflow.gate();
   durability_.lead({.record = session_.record(),
