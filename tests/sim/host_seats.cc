@@ -27,7 +27,9 @@ void Host::send_to_seat(const std::string& address, Bytes message) {
     replica::Word word = last_word().value();
     const bool has_found_out = word.own.life != process_->reverted_life;
     if (!has_found_out) word.own.round += kForgottenRounds;
-    process_->is_reverted = !has_found_out || (process_->is_reverted && process_->is_replica);
+    // A recovery's swap may have made it the primary meanwhile.
+    const bool has_place = process_->is_replica || is(world_.oracle->record().primary);
+    process_->is_reverted = !has_found_out || (process_->is_reverted && has_place);
     last_word_ = encode_word(word);
   }
   Host& other = *world_.hosts.at(address.at(0) - 'a');
