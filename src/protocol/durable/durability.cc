@@ -95,7 +95,8 @@ void Durability::lead(const Situation& situation) {
   if (may_use_logs()) clearance_.with_backups_log = log_.synced_through();
   await_disks();
 
-  const uint64_t cleared = clearance_.through(partners);
+  // A partner may say anything.
+  const uint64_t cleared = clearance_.through(std::min(partners, situation.last_cut));
   const bool twins_suffice =
       clearance_.with_backup == UINT64_MAX && !is_stored && partners_->state == DiskHealth::kNone;
   safe_through_ = twins_suffice ? UINT64_MAX : std::max(cleared, last_cleared_);
