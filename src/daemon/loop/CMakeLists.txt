@@ -14,3 +14,8 @@ abreast_library(host
 abreast_test(host_test
   SOURCES confinement_test.cc frame_ages_test.cc gathering_test.cc memory_watch_test.cc settings_test.cc supervisor_test.cc watchdog_test.cc
   USES host)
+
+if(ABREAST_SANITIZE)
+  # GCC 12 then takes a member of <regex>'s own for uninitialized.
+  set_source_files_properties(second_address.cc PROPERTIES COMPILE_OPTIONS -Wno-maybe-uninitialized)
+endif()
