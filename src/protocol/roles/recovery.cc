@@ -30,6 +30,13 @@ bool is_same_plan(const store::LoadPlan& one, const store::LoadPlan& other) {
          std::tie(other.base, other.base_keeper, other.tail_keeper, other.holding);
 }
 
+// Of machines that offer the same state, the least goes first. Only the last primary and the one
+// that it replaced can have the trial of whatever crashed the server.
+auto precedence(const Record& record, const std::string& name) {
+  return std::tuple(name != record.primary.name, !record.standby || name != record.standby->name,
+                    name);
+}
+
 }  // namespace
 
 // Without storage a pair's answers are in its guests alone, and the floor then lies beyond each
@@ -407,9 +414,7 @@ std::optional<std::string> Recovery::reason_to_wait() const {
       return fmt::format("The service is down. Waiting for {} to look at its disk.", word->name);
     if (word->stock.guest >= std::max(own, table.floor()))
       return fmt::format("{} has the service's state, but is not writing to etcd.", word->name);
-    // The last primary has the trial of whatever crashed its server.
-    const bool goes_first = table.own.name != record.primary.name &&
-                            (word->name == record.primary.name || word->name < table.own.name);
+    const bool goes_first = precedence(record, word->name) < precedence(record, table.own.name);
     if (word->stock.offer > own || (word->stock.offer == own && goes_first)) {
       if (replica_.settings.stores && !needs_shadow()) replica_.environment.preload_shadow();
       return fmt::format("The service is down. {} is bringing it back from its disk.", word->name);
