@@ -100,8 +100,12 @@ class PairRule(FaultTest):
             time.sleep(1)
             self.assertEqual(lab.status()["epoch"], after["epoch"])
 
-    def test_beside_a_spare_answers_wait_until_that_network_is_back(self):
+    def test_beside_a_spare_with_no_second_path_answers_wait_until_that_network_is_back(self):
         lab = self.start_lab(spares=1)
+        rules = "; ".join(f'iifname != "{LINK}" tcp {end} {LINK_PORT} drop' for end in ("sport", "dport"))
+        chain = "chain in { type filter hook input priority 0; %s; }" % rules
+        for machine in lab.status()["machines"]:
+            self.assert_succeeds(lab.run_on(machine, ["nft", f"table ip one_path {{ {chain}; }}"]))
         with self.load_through_an_outage(lab):
             wait_steady(lab)
             self.assert_succeeds(lab.run_on("switch", f"ip link set {LINK} down".split()))
