@@ -235,8 +235,9 @@ class Archives(FaultTest):
         lab.stop(before["backup"])
         lab.wait_new_epoch(before, 15)
         self.assertEqual(ask(client, "next(numbers)"), 1)
-        for words in ("pause keeper", "rollback arbiter"):  # or two seats would put the record right
-            lab.fault(words)
+        lab.fault("pause keeper")
+        time.sleep(0.6)  # for its word to lapse, or two seats would put the record right
+        lab.fault("rollback arbiter")
         lab.wait_for("the loss", lambda now: now["machines"][before["primary"]]["record_lost"], 20)
         self.assert_refused(self.abreast(lab, before["backup"], "save"), "rolled back")
 

@@ -278,8 +278,9 @@ class Commands(CounterTest):
         lab, client = self.start_counter()
         self.assertEqual(count(client), 1)
         survivor = lab.kill("b")["primary"]
-        for words in ("pause keeper", "wipe arbiter"):
-            lab.fault(words)
+        lab.fault("pause keeper")
+        time.sleep(0.6)  # for its word to lapse, or two seats would put the record back
+        lab.fault("wipe arbiter")
         self.wait_record_lost(lab, survivor)
         for words in ("wipe b", "restart"):
             lab.fault(words)
