@@ -27,10 +27,11 @@ void start_as_service() {
   ABREAST_CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
 }
 
-bool can_read_memory_of(pid_t relative) {
+// The parent has other addresses, so a read that is allowed may still fail.
+bool is_refused_parents_memory() {
   static char byte = 0;
   const iovec both{&byte, 1};
-  return process_vm_readv(relative, &both, 1, &both, 1, 0) == 1;
+  return process_vm_readv(getppid(), &both, 1, &both, 1, 0) < 0 && errno == EPERM;
 }
 
 template <typename Checks>
@@ -64,9 +65,9 @@ TEST(Confinement, LeadsToNoUserButTheGuests) {
 
 TEST(Confinement, AKeeperCanBecomeNobodyAndTraceNobody) {
   check_as_service([] {
-    ABREAST_CHECK(can_read_memory_of(getppid()));
+    ABREAST_CHECK(!is_refused_parents_memory());
     confine_keeper();
-    ABREAST_CHECK(unshare(CLONE_NEWUTS) != 0 && setuid(0) != 0 && !can_read_memory_of(getppid()));
+    ABREAST_CHECK(unshare(CLONE_NEWUTS) != 0 && setuid(0) != 0 && is_refused_parents_memory());
   });
 }
 
@@ -74,10 +75,9 @@ TEST(Confinement, ReachesTheMemoryOfNoOlderProcess) {
   if (syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) < 2)
     GTEST_SKIP() << "This kernel lacks Landlock.";
   check_as_service([] {
-    auto is_refused = [] { return !can_read_memory_of(getppid()) && errno == EPERM; };
-    ABREAST_CHECK(!is_refused());
+    ABREAST_CHECK(!is_refused_parents_memory());
     confine_replica(kGuest);
-    ABREAST_CHECK(is_refused());
+    ABREAST_CHECK(is_refused_parents_memory());
   });
 }
 
