@@ -5,11 +5,10 @@ That merge changed no file, so a plain merge brings nothing back. Cherry-pick ea
 
 | parent | what it has | tested |
 |---|---|---|
-| second | Fixes for the known losses that concern files, `CPUID` and the old runtime, and for `create`. The tests that [a review](a-review-of-the-keepers-tests.md) found less strict | Its own tests |
-| third | Fixes for the known losses that concern reverts, `serve-alone` and revivals, and for bug 1300. Its first commit is in these files already, but for its part in `src/protocol` | In part |
-| fourth | Two causes of stalls over 2 s at the main load | Timed, but never simulated |
-| fifth | `execve`, scripts and static programs | In part |
-| sixth | `fork`, shared memory and descriptors that are passed, behind `guest.max_processes`. It lies on the fifth | Its own tests only |
+| second | Fixes for most of the known losses and wrong answers, for bugs 681 and 1300, and for the tests that [a review](a-review-of-the-keepers-tests.md) found less strict. Its known issues say what is left: short reverts of a virtual machine, and files of over 256 MiB. Its fix of replaced files is here already, but for a test in `src/protocol` | Each part's own tests, and not together |
+| third | Two causes of stalls over 2 s at the main load | Timed, but never simulated |
+| fourth | `execve`, scripts and static programs | Its own tests, of which two fail |
+| fifth | `fork`, shared memory and descriptors that are passed, behind `guest.max_processes`. It lies on an earlier commit of the fourth | Its own tests, of which three failed |
 
 ## What the gate's run taught
 
