@@ -214,9 +214,7 @@ class Draft {
   ~Draft() { unlink(path_.c_str()); }
 
   void publish() const {
-    or_throw(rename(path_.c_str(), archive_.c_str()), "create " + archive_.string());
-    or_throw(sync_to_disk(archive_.parent_path()) ? 0 : -1,
-             "sync the folder of " + archive_.string());
+    or_throw(replace_on_disk(path_, archive_) ? 0 : -1, "create " + archive_.string());
   }
 
   disk::OpenFiles file;

@@ -19,9 +19,7 @@ void replace_file(const fs::path& path, const std::string& text, fs::perms mode)
   const Descriptor file(or_throw(open(next.c_str(), flags, 0600), "create " + next.string()));
   disk::write_all(file.get(), Buffer(text.begin(), text.end()), next);
   fs::permissions(next, mode);
-  sync_to_disk(next);
-  fs::rename(next, path);
-  sync_to_disk(path.parent_path());
+  or_throw(replace_on_disk(next, path) ? 0 : -1, "replace " + path.string());
 }
 
 // In this order the machine can start after each step. The key's file is left to the operator,

@@ -61,7 +61,7 @@ bool KeptRecord::write(const std::string& text) const {
   if (std::filesystem::create_directories(folder, error)) sync_to_disk(folder.parent_path());
   return std::ofstream(draft) << text << '\n'
                               << checksum_of(text) << std::endl &&
-         sync_to_disk(draft) && rename(draft.c_str(), file_.c_str()) == 0 && sync_to_disk(folder);
+         replace_on_disk(draft, file_);
 }
 
 }  // namespace abreast::daemon

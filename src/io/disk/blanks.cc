@@ -97,15 +97,16 @@ void Blanks::run(const std::stop_token& stop) {
   }
 }
 
-// Once the folder is synced, no loss of power gives the file its old name back. Without the salt in
-// its first block, no key opens the rest. A file with a second name may be somebody's backup.
+// Once the folder is synced, no loss of power gives the file its old name back, so only then may it
+// be overwritten or freed. Without the salt in its first block, no key opens the rest. A file with
+// a second name may be somebody's backup.
 uint64_t Blanks::reuse(const std::string& name) const {
   const Descriptor file(openat(folder_, name.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW));
   const Buffer zeros(store::kBlockBytes);
   struct stat facts {};
-  const bool is_ready = flock(file.get(), LOCK_EX | LOCK_NB) == 0 &&
+  const bool is_ready = fsync(folder_) == 0 && flock(file.get(), LOCK_EX | LOCK_NB) == 0 &&
                         fstat(file.get(), &facts) == 0 && facts.st_nlink == 1 &&
-                        std::cmp_greater_equal(facts.st_size, kLeastBytes) && fsync(folder_) == 0 &&
+                        std::cmp_greater_equal(facts.st_size, kLeastBytes) &&
                         write(file.get(), zeros.data(), zeros.size()) == std::ssize(zeros);
   return is_ready ? facts.st_size : 0;
 }

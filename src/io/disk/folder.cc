@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "base/sync.h"
 #include "io/disk/abandoned.h"
 #include "io/disk/still_named.h"
 #include "io/disk/stored_bytes.h"
@@ -106,6 +107,7 @@ void Folder::create(const std::string& name, Bytes contents) {
       or_throw(openat(folder_.get(), kDraft, flags, 0600), "create " + path));
   write_all(draft->get(), contents, path);
   or_throw(fdatasync(draft->get()), "sync " + path);
+  const Descriptor replaced = hold_blocks(path);
   or_throw(renameat(folder_.get(), kDraft, folder_.get(), name.c_str()), "create " + path);
   or_throw(fsync(folder_.get()), "sync " + path_.string());
   const std::lock_guard lock(mutex_);
@@ -145,8 +147,10 @@ void Folder::remove(const std::string& name) {
   if (renameat(folder_.get(), name.c_str(), folder_.get(), blank.c_str()) == 0)
     return blanks_.value().adopt(blank);
   // A full disk may have no room for the name.
+  const Descriptor removed = hold_blocks(path_of(name));
   if (unlinkat(folder_.get(), name.c_str(), 0) < 0 && errno != ENOENT)
     or_throw(-1, "remove " + path_of(name));
+  if (removed) fsync(folder_.get());
 }
 
 uint64_t Folder::size(const std::string& name) {

@@ -1,14 +1,37 @@
 #include "io/disk/folder.h"
 
 #include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/inotify.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 
 #include "base/error.h"
+#include "base/sync.h"
 #include "base/time.h"
 #include "io/disk/open_files.h"
 #include "io/disk/ring_thread.h"
 #include "protocol/store/segment.h"
+
+// Tells of a file's end, when the file system is free to discard its blocks.
+static std::atomic<int> end_of_file = -1;
+static std::atomic<int> folder_syncs_before_end = 0;
+
+static bool file_has_ended() {
+  pollfd watch{end_of_file, POLLIN, 0};
+  return poll(&watch, 1, 0) == 1;
+}
+
+// In place of the C library's.
+extern "C" int fsync(int fd) {
+  const int result = static_cast<int>(syscall(SYS_fsync, fd));
+  struct stat facts {};
+  if (fstat(fd, &facts) == 0 && S_ISDIR(facts.st_mode) && !file_has_ended())
+    ++folder_syncs_before_end;
+  return result;
+}
 
 namespace abreast::disk {
 namespace {
@@ -26,6 +49,17 @@ class FolderTest : public testing::Test {
  protected:
   ~FolderTest() override { std::filesystem::remove_all(root_); }
   bool has_no_files() const { return std::filesystem::is_empty(path_); }
+  // If `change` frees that file before the folder's sync, a power cut may bring it back as zeros.
+  void expect_sync_before_end(const std::string& name, const std::function<void()>& change) const {
+    const Descriptor watch(inotify_init1(IN_CLOEXEC));
+    ASSERT_GE(inotify_add_watch(watch.get(), (path_ / name).c_str(), IN_DELETE_SELF), 0);
+    end_of_file = watch.get();
+    folder_syncs_before_end = 0;
+    change();
+    EXPECT_TRUE(comes_true(file_has_ended));
+    EXPECT_GT(folder_syncs_before_end, 0);
+    end_of_file = -1;
+  }
 
   const std::filesystem::path root_ =
       std::filesystem::path(testing::TempDir()) / ("folder-test-" + std::to_string(getpid()));
@@ -49,6 +83,21 @@ TEST_F(FolderTest, KeepsWhatItWasGivenForTheNextProcess) {
   EXPECT_EQ(bytes, (Buffer{2, 3}));
   EXPECT_FALSE(folder.read("one", 2, bytes));
   EXPECT_THROW(folder.read("two", 0, bytes), Error);
+}
+
+TEST_F(FolderTest, AReplacedFileKeepsItsBlocksUntilNoPowerCutCanBringItBack) {
+  Folder folder(path_);
+  folder.create("promise", Buffer{1});
+  expect_sync_before_end("promise", [&] { folder.create("promise", Buffer{2}); });
+  folder.create("next", Buffer{3});
+  expect_sync_before_end("promise",
+                         [&] { EXPECT_TRUE(replace_on_disk(path_ / "next", path_ / "promise")); });
+}
+
+TEST_F(FolderTest, SoDoesARemovedOneThatIsTooSmallForABlank) {
+  Folder folder(path_);
+  folder.create("small", Buffer{1});
+  expect_sync_before_end("small", [&] { folder.remove("small"); });
 }
 
 TEST_F(FolderTest, ARemovedFileLosesItsHeaderAndIsOverwrittenByTheNext) {

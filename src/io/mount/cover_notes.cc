@@ -82,8 +82,7 @@ void CoverNotes::write(const Path& file, const Note& note) {
   fs::create_directories(file.parent_path(), failure);
   const bool is_written =
       (std::ofstream(draft) << note.at.count() << ' ' << note.boot << std::flush).good() &&
-      sync_to_disk(draft) && rename(draft.c_str(), file.c_str()) == 0 &&
-      sync_to_disk(file.parent_path());
+      replace_on_disk(draft, file);
   if (is_written) return;
   fs::remove(draft, failure);
   spdlog::warn("Cannot write {}, which says since when a volume has been mounted.", file.string());
