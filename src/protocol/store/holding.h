@@ -98,6 +98,7 @@ struct KeptStatus {
   bool wants_checkpoint = false;
   // At any time: about what a new tail's first commit would take. Nothing if there is no anchor.
   std::optional<uint64_t> bytes_since_anchor;
+  uint64_t image_bytes = 0;  // once a tail has begun
 };
 
 // Where a commit is to be loaded from.
