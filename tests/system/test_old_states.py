@@ -11,7 +11,7 @@ from lab.layout import ARBITER, LINK, MEMBERS, address
 from lab.single_faults import wait_steady
 from lab.state import State
 from lab.status import is_paired
-from support.far_arbiter import FarArbiter
+from support.far_arbiter import FarArbiter, WithoutRestoration
 from support.faults import FaultTest
 
 COUNTER = """
@@ -41,11 +41,15 @@ class CounterTest(FaultTest):
     def wait_record_lost(self, lab, machine):
         lab.wait_for("the loss", lambda now: (now["machines"][machine] or {}).get("record_lost"))
 
-    def assert_no_old_answer(self, client, latest):
-        """Clients may have to wait, but whoever answers goes on from `latest`."""
+    def assert_no_old_answer(self, lab, client, latest, heal=lambda: None):
+        """Clients may have to wait until all machines are back, but the answers go on from `latest`."""
         client.sendall(b"\n")
-        if select.select([client], [], [], 5)[0]:
-            self.assertEqual(int(client.recv(100)), latest + 1)
+        select.select([client], [], [], 5)
+        heal()
+        lab.fault("restart")
+        self.assertEqual(int(client.recv(100)), latest + 1)
+        lab.wait_protected(30)
+        self.assertEqual(count(client), latest + 2)
 
     def assert_refused(self, result, reason):
         self.assertEqual(result.returncode, 1, result.stdout)
@@ -154,10 +158,11 @@ class Members(CounterTest):
             lab.fault(words)
         lab.wait_for("the spare to join", lambda now: now["backup"] == spare and is_paired(now), 20)
         self.assertEqual(count(client), 1)
-        self.assert_succeeds(lab.run_on(spare, ["ip", "link", "set", ARBITER, "down"]))
+        link = ["ip", "link", "set", ARBITER]
+        self.assert_succeeds(lab.run_on(spare, [*link, "down"]))
         for words in (f"kill {before['primary']}", "rollback arbiter", "resume"):
             lab.fault(words)
-        self.assert_no_old_answer(client, 1)
+        self.assert_no_old_answer(lab, client, 1, lambda: self.assert_succeeds(lab.run_on(spare, [*link, "up"])))
 
     def test_a_backup_that_wakes_after_a_rollback_asks_its_primary(self):
         lab, client = self.start_counter()
@@ -210,7 +215,7 @@ class Members(CounterTest):
             lab.fault(words)
         block("del")
         lab.fault("resume")
-        self.assert_no_old_answer(client, 1)
+        self.assert_no_old_answer(lab, client, 1)
 
     def restore_by_etcdctl_while_the_backup_sleeps(self, extra_sleep_s):
         lab, client = self.start_counter()
@@ -265,14 +270,20 @@ class HiddenMembers(CounterTest):
 
 
 class Commands(CounterTest):
+    def wipe_etcd_and_create(self, lab, client, spare):
+        """The pair would put its record back at once, and `create` then has no need to look for it."""
+        self.assertEqual(count(client), 1)
+        relays = [WithoutRestoration(lab, machine, 0) for machine in set("abc") - {spare}]
+        lab.fault("wipe arbiter")
+        self.assert_refused(lab.abreast(spare, "create", "--yes"), "is not lost")
+        for relay in relays:
+            relay.loses = False
+        self.assertEqual(count(client), 2)
+
     def test_create_is_refused_beside_a_pair_whose_record_was_wiped(self):
         lab, client = self.start_counter(spares=1)
         [spare] = [name for name, its in lab.status()["machines"].items() if its["role"] == "spare"]
-        lab.fault("wipe arbiter")
-        refusal = lab.abreast(spare, "create", "--yes")
-        self.assertEqual(refusal.returncode, 1)
-        self.assertRegex(refusal.stderr, "is not lost|already")
-        self.assertEqual(count(client), 1)
+        self.wipe_etcd_and_create(lab, client, spare)
 
     def test_create_finds_a_silent_primary_of_which_it_knows_nothing(self):
         lab, client = self.start_counter()
@@ -334,15 +345,10 @@ class Commands(CounterTest):
 
     def test_create_waits_for_the_living_to_reach_an_etcd_that_has_just_come_back_empty(self):
         lab, client = self.start_counter(spares=1, routed=True, set=["arbiter.touch_ms=3000"])
-        self.assertEqual(count(client), 1)
         [spare] = [name for name, its in lab.status()["machines"].items() if its["role"] == "spare"]
         lab.stop(spare)
         lab.fault(f"wipe {spare}")
-        lab.fault("wipe arbiter")
-        refusal = lab.abreast(spare, "create", "--yes")
-        self.assertEqual(refusal.returncode, 1)
-        self.assertRegex(refusal.stderr, "is not lost|has a record already")
-        self.assertEqual(count(client), 2)
+        self.wipe_etcd_and_create(lab, client, spare)
 
     def test_create_finds_a_lone_primary_that_has_lost_only_etcd(self):
         lab, _ = self.start_counter()

@@ -101,13 +101,15 @@ std::optional<std::pair<uint64_t, io::EtcdReply>> SeatEnvironment::take_arbiters
   return std::nullopt;
 }
 
-// etcd has lost the record, and `create` on a machine with a new disk may know nobody to ask.
+// etcd has lost the record, and `create` on a machine with a new disk may know nobody to ask. In
+// a fleet it asks whichever agents say that they work for the service.
 void SeatEnvironment::post_notice(const replica::Node& node) {
-  if (Clock::now() < notice_posted_at_ + kPostNoticeEvery) return;
+  if (config_.in_fleet() || Clock::now() < notice_posted_at_ + kPostNoticeEvery) return;
   notice_posted_at_ = Clock::now();
   replica::Testimony own = replica::decode_testimony(node.testimony()).value();
+  const bool has_state = own.record || own.last_commit != store::Position{};
   if (!own.record) own.record = own.latest_seen;
-  if (!own.record || own.record->disks.empty()) return;
+  if (!own.record || (!has_state && own.record->disks.empty())) return;
   etcd_.submit(kNoticeId, {.key = notice_key(config_),
                            .kind = io::EtcdRequest::Kind::kOverwrite,
                            .new_value = encode_testimony(own)});

@@ -55,3 +55,23 @@ class FarArbiter:
                 target.sendall(data)
         with contextlib.suppress(OSError):
             target.shutdown(socket.SHUT_RDWR)
+
+
+class WithoutWrites(FarArbiter):
+    """The machine's writes to etcd are lost, until `loses` is cleared."""
+
+    loses = True
+    mark = b"request_put"
+
+    def _carry(self, source, target, is_answer):
+        with contextlib.suppress(OSError):
+            while (data := source.recv(1 << 16)) and not (self.loses and self.mark in data):
+                target.sendall(data)
+        with contextlib.suppress(OSError):
+            target.shutdown(socket.SHUT_RDWR)
+
+
+class WithoutRestoration(WithoutWrites):
+    """Only the writes that would put a missing record back are lost."""
+
+    mark = b'"result":"EQUAL","target":"VERSION"'
