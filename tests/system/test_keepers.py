@@ -1,12 +1,14 @@
 """No answer leaves that only one machine holds (P8), whether the third seat is a spare or a keeper."""
 
+import resource
 import select
 import time
 from pathlib import Path
 
 from lab import processes
-from lab.layout import LINK, port
+from lab.layout import LINK, MEMBERS, port
 from lab.namespaces import run_in
+from support import obliging
 from support.disks import hung_disk
 from support.obliging import ask
 from test_power_cuts import PowerCutTest
@@ -203,6 +205,26 @@ class TheKeeperFails(KeeperTest):
         self.boot(lab, "a", "b")
         processes.wait_until_gone([process], 30)
         self.assert_prompt(count, 23)
+
+    def test_a_spare_that_can_start_no_guest_keeps_commits_and_tries_only_now_and_then(self):
+        def failed_starts():
+            return lab.log("c").count("before it could start")
+
+        lab = self.start_lab(guest=obliging.COMMAND, spares=1, unstarted=True, set=["c:service.mode=periodic"])
+        self.boot(lab, *MEMBERS, "a", "b")
+        lab.wait_paired(30)
+        self.boot(lab, "c")
+        lab.wait_protected(30)
+        count = self.connect_counter(lab)
+        lab.kill("backup")
+        self.assertEqual(count(), 1)
+        # Its guests inherit that, and so can make no timer.
+        resource.prlimit(lab.state().nodes["c"].process[0], resource.RLIMIT_SIGPENDING, (0, 0))
+        lab.fault("kill-guest c")
+        lab.wait_for("a start to fail", lambda _: failed_starts())
+        time.sleep(3)
+        self.assertLess(failed_starts(), 20)
+        self.assert_prompt(count, 2)
 
     def test_one_that_is_put_back_together_with_etcd_elects_no_old_state(self):
         lab, count = self.start_counting()

@@ -36,6 +36,9 @@ using replica::Channel;
 constexpr size_t kRecordsForEachLook = 64;
 // A guest that has input and says nothing for this long may be dying.
 constexpr Duration kLookAtQuietGuestAfter = 5ms;
+// The pause is longer than other seats wait for a machine that says that it will load the service.
+constexpr int kQuickStarts = 16;  // enough to try each of the kept files
+constexpr Duration kPauseBetweenFailedStarts = 30s;
 constexpr const char* kGuestAwaitsMemory =
     "The server stands still, since this machine has no memory left to hold it twice. Free some, "
     "or restart the service on larger machines.";
@@ -187,7 +190,7 @@ void Loop::look(Time deadline) {
   bool sleeps = deadline != Time{};
   watched_[kDoorbell] = {environment_.doorbell().fd(), POLLIN};
   watched_[kGuestWake] = {sleeps ? guest.wake_fd() : -1, POLLIN};
-  watched_[kGuestExit] = {guest.exit_fd(), POLLIN};
+  watched_[kGuestExit] = {heeds_guests_exit() ? guest.exit_fd() : -1, POLLIN};
   bool resting = sleeps && Clock::now() < intake_.resting_until();
   if (resting) deadline = std::min(deadline, intake_.resting_until());
   watched_[kPort] = {sleeps && !resting && node_.reads_frames() ? environment_.port().fd() : -1,
@@ -204,7 +207,14 @@ void Loop::look(Time deadline) {
   if ((watched_[kPort].revents & POLLERR) != 0) environment_.port().clear_error();
 }
 
+// A spare that keeps commits outlives guests that can't start, and starts another as soon as it is
+// told. Until then it has a guest that is slow to start, and its seat works as ever.
+bool Loop::heeds_guests_exit() const {
+  return exits_in_a_row_ < kQuickStarts || Clock::now() > last_exit_at_ + kPauseBetweenFailedStarts;
+}
+
 std::optional<launch::GuestProcess::Exit> Loop::guest_exit(Time now) {
+  if (!heeds_guests_exit()) return std::nullopt;
   if (ready(kGuestExit)) return environment_.guest().exit();
   if (!node_.guest_is_busy()) guest_seen_at_ = now;
   if (now < guest_seen_at_ + kLookAtQuietGuestAfter) return std::nullopt;
@@ -221,6 +231,8 @@ bool Loop::read_guest(Time now) {
                                 environment_.guest_release().id == 0;
     if (why && is_first_start && !environment_.guests().is_frozen())
       throw Error("The server cannot be protected: " + *why + ".");
+    ++exits_in_a_row_;
+    last_exit_at_ = now;
     node_.on_guest_lost(
         why ? "cannot be protected: " + *why : exit->reason,
         why || exit->is_sigkill ? replica::Death::kUnexplained : replica::Death::kCrash);
@@ -242,8 +254,10 @@ bool Loop::read_guest(Time now) {
   if (auto question = environment_.guest().take_question()) node_.on_guest_question(*question);
   if (auto answer = environment_.guest().take_answer()) node_.on_guest_answer(*answer);
   if (environment_.guest().output().broken()) node_.on_guest_lost("broke its ring");
-  if (count > 0) guest_seen_at_ = now;
-  return count > 0;
+  if (count == 0) return false;
+  guest_seen_at_ = now;
+  exits_in_a_row_ = 0;
+  return true;
 }
 
 void Loop::read_mailboxes() {

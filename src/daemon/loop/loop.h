@@ -45,8 +45,9 @@ class Loop {
 
   void look(Time deadline);
   bool ready(Watched watched) const { return (watched_[watched].revents & ~POLLOUT) != 0; }
-  // Says whether it found traffic.
+  bool heeds_guests_exit() const;
   std::optional<launch::GuestProcess::Exit> guest_exit(Time now);
+  // Says whether it found traffic.
   bool read_guest(Time now);
   void read_mailboxes();
   void note_turn(Time now);
@@ -66,6 +67,8 @@ class Loop {
   Buffer record_;
   std::optional<io::PcapWriter> capture_;
   Time guest_seen_at_{};
+  int exits_in_a_row_ = 0;  // with no word from any guest in between
+  Time last_exit_at_{};
   bool leaving_ = false;
   Duration busy_{};  // in rounds that had traffic
   Time memory_look_at_{};
