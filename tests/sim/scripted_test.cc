@@ -4,6 +4,10 @@
 //   Complaint: PATTERN  a failure that matches all of this doesn't fail the test
 //   Known-bug: NUMBER   and is that bug of docs/known-issues.md
 //
+// A script that passes just as well if nothing happens has a line of its own:
+//
+//   # Reaches: COUNT    one of its runs must add to that count of the simulator's summary
+//
 // To add one, see docs/simulator.md.
 #include <gmock/gmock.h>
 
@@ -22,12 +26,16 @@ namespace fs = std::filesystem;
 // After a change to the protocol, a script's own seed makes other noise than it did.
 constexpr uint64_t kSeedsPerScript = 10;
 
-std::optional<std::string> demand(const fs::path& folder, const std::string& key) {
-  std::ifstream file(folder / "demands");
+std::optional<std::string> value_in(const fs::path& path, const std::string& key) {
+  std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
     if (line.starts_with(key + ": ")) return line.substr(key.size() + 2);
   }
   return std::nullopt;
+}
+
+std::optional<std::string> demand(const fs::path& folder, const std::string& key) {
+  return value_in(folder / "demands", key);
 }
 
 // The first failure of that folder's scripts.
@@ -39,14 +47,17 @@ std::string failure_of(const fs::path& folder) {
     if (file.filename() == "demands") continue;
     const Script script = Script::load(file);
     ++scripts;
+    Coverage coverage;
     for (uint64_t index = 0; index < kSeedsPerScript; ++index) {
       const uint64_t seed = script.seed().value_or(1) + index;
-      Coverage coverage;
       const std::optional<std::string> failure = run(seed, script, false, coverage).failure;
       if (!failure) continue;
       EXPECT_THAT(*failure, testing::MatchesRegex(known))
           << "abreast-sim --trace --script " << file << " --seed " << seed;
       if (first.empty()) first = *failure;
+    }
+    if (const auto count = value_in(file, "# Reaches")) {
+      EXPECT_GT(coverage.counts[*count], 0U) << file << " no longer reaches: " << *count;
     }
   }
   EXPECT_GT(scripts, 0);
