@@ -92,3 +92,37 @@ Nothing heeds such an announcement now (`egress/egress.cc:112`). A revival alone
 - `tests/sim/keeping.cc`, `restarts.cc`, `link.cc` and part of `overload.cc`; `tests/support`, the fuzzers and the alerts' tests.
 - Of the unit tests, `lost_record_test.cc` and the changes to `node_test.cc`, `switchover_test.cc`, `triage_test.cc` and `controller_test.cc` were read. The others, deleted or changed, were judged by their tests' names alone.
 - Most of `test_keepers.py`, which is new. Of the product, only what the finds name, `roles/recovery.cc` and most of `seats/`.
+
+## What became of finds 8 to 20
+
+One of the stricter tests found a bug: see find 10.
+
+| | now |
+|---|---|
+| 8 | The three tests put the backup's disk back, so only the spare knows better. A snapshot of etcd from the very last moment is [a limit](a-cold-start-without-the-third-seat.md#what-is-left-is-a-limit), so that test takes it 0.75 s before. The hung disk keeps one test, which demands that no answer leaves. With `restarted_seat_votes` planted, an old disk serves, and bug 1100's test fails |
+| 9 | Both demand the plain command's refusal, and that it names the spare. `--without-silent` must be refused beside a silent replica, and beside an old and an empty disk. `WithoutSilent` in `record_test.cc` has each clause of `lacks_only_bystanders()`, and two planted bugs aim at it |
+| 10 | Both demand "is not lost". `WithoutWrites` would have lost the notices too, so `WithoutRestoration` loses only the write that puts a missing record back. **One then failed,** as told below |
+| 11 | The marks of bugs 9, 107 and 225 are back, beside the demands on data. Under an overlay bug 107 no longer shows, so that test demands the right verdict with no mark |
+| 12 | Both heal, and demand the next number, a protected pair, and the number after that |
+| 13 | It sleeps 0.5 s. The deleted test with no sleep stays deleted: it demanded what the README now calls a limit |
+| 14 | It runs with the default storage and with none |
+| 15 | `stuck_guest_given_up` is planted again, and `tail_passes_for_whole` is new. A second system test compares the guest's process, beside a keeper that has room only for a tail. It does so before the primary dies, since a standby may then load that tail into a new guest. The oracle's `is_overtaken` is as it was |
+| 16 | A script may have a line `# Reaches:`, and these ten do. Seven part the pair, in each of ten runs. The other three must reach the slowing of the guest or of its input, since load may no longer part it. `full_network_misnamed/silence` parts only by its kill, and is never `congested`, so it may no longer be near its bug |
+| 17 | It demands `serving`, which no change of words can empty |
+| 18 | No event of the history may have memory for its reason |
+| 19 | The history's next event must be the recovery |
+| 20 | Bug 1110's test runs on three machines again. `WithoutAKeeper` is new: on three, with the default storage, the spare takes either place as warm |
+
+### Without storage, `create` overlooked a living pair
+
+A machine that finds etcd without its record leaves a notice there, so that `create` on a machine with a new disk knows whom to ask. Since keepers, only the machines of a stored service did so.
+A pair without storage showed itself only by putting its record back. That takes a second seat and a write that arrives, and usually comes so soon that the eased test passed.
+With that write lost, on a routed network and with no keeper in the file, `create --yes` wrote a new record beside the living pair, against rule 18.
+
+Now each machine that has a state or a commit leaves the notice. A fleet's machines still leave none, since `create` asks its agents.
+
+### A spare whose guest couldn't start filled the log
+
+A spare that keeps commits outlives a guest that can't start, and started the next at once: 35 times in 3 s on a crowded machine. After 16 exits in a row the main loop now tells it of the next only 30 s later.
+A pause in `Spare` would have left the loop spinning on the dead guest's descriptor. And a pause under 20 s would have kept other seats waiting for this one's load for ever, since each new guest begins that wait anew.
+So if the service is down and such a spare goes first, the others should wait for it for 20 s. That is by reading: the test has only the pause, and that the spare goes on keeping.

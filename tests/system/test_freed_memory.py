@@ -243,8 +243,10 @@ class FreedMemory(SystemTest):
         self.leave_available(0, 600, primary)
         self.ask("squat", 2)  # It grows by 2 MiB.
         time.sleep(1)
-        log = self.lab.log(primary)
-        self.assertNotIn("gives up its shadow", log)
+        self.assertNotIn("gives up its shadow", self.lab.log(primary))
+        # A backup may have gone for another reason, such as a pause.
+        for event in self.lab.report(primary, "history")["events"]:
+            self.assertNotIn("memory", event["reason"])
         self.leave_available(3000, 4000)
         self.lab.restart(30)
         self.lab.kill("primary")  # as Linux would

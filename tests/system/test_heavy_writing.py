@@ -102,7 +102,9 @@ class OneLargeWrite(VolumeTest):
         self.assertEqual(copies(after), copies(before))
 
     def test_one_that_only_computes_may_pass_for_a_hang_but_loses_nothing(self):
-        _, after, server = self.write("kept = sum(range(10**8))", mode="periodic")
+        before, after, server = self.write("kept = sum(range(10**8))", mode="periodic")
+        with self.known_bug(225):
+            self.assertEqual(copies(after), copies(before))
         self.assertEqual(released_alone(after), 0)
         self.lab.kill("primary")
         self.lab.fault(f"wipe {after['primary']}")

@@ -169,7 +169,8 @@ class SeldomCheckpoints(InputLogTest):
         for _ in range(15):
             count()
             time.sleep(0.2)
-            self.assertNotIn("reach the disks", lab.status()["note"])
+            status = lab.status()
+            self.assertTrue(status["serving"], status.get("note"))
 
     @on_cores(4)
     def test_a_disk_that_hangs_is_struck_within_the_promised_stall(self):

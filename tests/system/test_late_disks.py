@@ -1,8 +1,6 @@
 """After a power cut, one machine comes back with a state that may be old, and the other is late."""
 
-import contextlib
 import select
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -12,23 +10,13 @@ from lab.single_faults import wait_steady
 from lab.state import State
 from support import ServiceAtFault, obliging
 from support.disks import break_disk, hung_disk
-from support.far_arbiter import FarArbiter
+from support.far_arbiter import FarArbiter, WithoutWrites
 from support.faults import LEASE_RUNS_OUT_S
 from support.obliging import ask
 from test_power_cuts import CLAIMS_WITHIN_S, SERVES_WITHIN_S, PowerCutTest
 
-
-class WithoutWrites(FarArbiter):
-    """The machine's writes to etcd are lost, until `loses` is cleared."""
-
-    loses = True
-
-    def _carry(self, source, target, is_answer):
-        with contextlib.suppress(OSError):
-            while (data := source.recv(1 << 16)) and not (self.loses and b"request_put" in data and b"compare" in data):
-                target.sendall(data)
-        with contextlib.suppress(OSError):
-            target.shutdown(socket.SHUT_RDWR)
+# The limits: see the README, and journal/a-cold-start-without-the-third-seat.md.
+DISK_GOES_BACK_UNSEEN_S, ETCD_GOES_BACK_UNSEEN_S = 0.5, 0.75
 
 
 class ForgottenClaim(PowerCutTest):
@@ -78,6 +66,19 @@ class LateDisks(PowerCutTest):
         lab.wait_for("the service", lambda status: status["serving"], SERVES_WITHIN_S)
         self.assertEqual(count(), 3)
 
+    def assert_restoration_is_refused(self, lab, machine, *options):
+        refusal = lab.abreast(machine, "restore-record", *options)
+        self.assertEqual(refusal.returncode, 1, refusal.stdout)
+        self.assertIn("The disks may lack the latest state", refusal.stderr)
+        return refusal
+
+    def wait_until_an_operator_is_asked(self, lab):
+        lab.wait_for(
+            "the note",
+            lambda now: any("--without-silent" in (its or {}).get("note", "") for its in now["machines"].values()),
+            20,
+        )
+
     def test_the_old_copy_waits_for_the_late_machine(self):
         lab, count, serves = self.boot_an_old_copy_alone()
         self.assertFalse(serves)
@@ -99,18 +100,15 @@ class LateDisks(PowerCutTest):
 
     def test_if_etcd_was_wiped_too_that_takes_an_operator_and_connections_carry_on(self):
         lab, number, before = self.cut_power_for_good_at_the_third_seat("wipe arbiter", spares=1)
-        lab.wait_for(
-            "the note",
-            lambda now: any("--without-silent" in (its or {}).get("note", "") for its in now["machines"].values()),
-            20,
-        )
+        self.wait_until_an_operator_is_asked(lab)
         self.assert_succeeds(lab.abreast(before["primary"], "restore-record", "--without-silent"))
         self.assertEqual(number(), 2)
 
     def test_only_a_revival_serves_it_without_that_machine(self):
         lab, count, _ = self.boot_an_old_copy_alone()
         lab.wait_for("the advice", lambda _: "If b is gone for good" in lab.log("a"))
-        self.assertIn("No answer from", lab.abreast("a", "restore-record").stderr)
+        self.assertIn("No answer from", self.assert_restoration_is_refused(lab, "a").stderr)
+        self.assert_restoration_is_refused(lab, "a", "--without-silent")
         lab.command("abreast", "a", "restore-record", "--revive", "--yes")
         lab.wait_for("the service", lambda status: status["serving"], SERVES_WITHIN_S)
         with self.assertRaises(ConnectionError):
@@ -122,11 +120,12 @@ class LateDisks(PowerCutTest):
         lab.fault("cut arbiter")
         put_back = self.copy_disk(lab, "a")
         self.assertEqual(count(), 1)
-        time.sleep(1.5)  # for the keeper to note how far the pair has come
+        time.sleep(DISK_GOES_BACK_UNSEEN_S)
         for words in ("kill all", "wipe b", "heal"):
             lab.fault(words)
         put_back()
         self.assert_never_serves(lab)
+        self.assert_restoration_is_refused(lab, "a", "--without-silent")
         lab.command("abreast", "a", "restore-record", "--revive", "--yes")
         lab.wait_for("the service", lambda now: now["serving"], SERVES_WITHIN_S)
 
@@ -227,17 +226,19 @@ class LateDisks(PowerCutTest):
         self.boot(lab, *MEMBERS, stale, wiped)
         self.assert_no_old_answer(lab, count, told)
 
-    def go_on_with_only_the_spare_knowing(self, forget, spares=1):
-        """The backup's disk keeps nothing from the primary's death on, and the third seat stays off."""
-        lab, count = self.start_counter(spares=spares)
-        if spares:
-            lab.wait_warm(30)
-        else:
-            time.sleep(3)  # until the keeper has freed its tail
+    def start_beside_a_warm_spare(self):
+        lab, count = self.start_counter(spares=1)
+        lab.wait_warm(30)
         wait_steady(lab)
-        before = lab.status()
+        return lab, count
+
+    def take_snapshot(self, lab, ahead_s=1.5):
         lab.fault("snapshot arbiter")
-        time.sleep(1.5)
+        time.sleep(ahead_s)
+
+    def go_on_with_only_the_spare_knowing(self, lab, count, forget):
+        """The backup's disk keeps nothing from the primary's death on, and the third seat stays off."""
+        before = lab.status()
         self.assertEqual(count(), 1)
         put_back = self.copy_disk(lab, before["backup"])
         lab.kill("primary")
@@ -246,36 +247,33 @@ class LateDisks(PowerCutTest):
             lab.fault(words)
         put_back()
         self.boot(lab, *MEMBERS, before["primary"], before["backup"])
+        return before
+
+    def assert_a_rollback_awaits_the_spare(self, lab, count):
+        self.go_on_with_only_the_spare_knowing(lab, count, "rollback")
+        self.assert_no_old_answer(lab, count, 2)
+
+    def assert_a_restoration_awaits_the_spare(self, lab, count):
+        before = self.go_on_with_only_the_spare_knowing(lab, count, "wipe")
+        [spare] = set(before["machines"]) - {before["primary"], before["backup"]}
+        self.wait_until_an_operator_is_asked(lab)
+        self.assertIn(f"{spare} is silent", self.assert_restoration_is_refused(lab, before["primary"]).stdout)
         self.assert_no_old_answer(lab, count, 2)
 
     def test_and_for_a_spare_that_a_replica_with_a_failed_disk_may_have_gone_on_with(self):  # bug 960
-        self.go_on_with_only_the_spare_knowing("rollback")
+        lab, count = self.start_beside_a_warm_spare()
+        self.take_snapshot(lab)
+        self.assert_a_rollback_awaits_the_spare(lab, count)
 
     def test_or_for_a_keeper(self):
-        self.go_on_with_only_the_spare_knowing("rollback", spares=0)
+        lab, count = self.start_counter()
+        time.sleep(3)  # until the keeper has freed its tail
+        wait_steady(lab)
+        self.take_snapshot(lab)
+        self.assert_a_rollback_awaits_the_spare(lab, count)
 
     def test_so_does_the_restoration_of_a_lost_record(self):
-        self.go_on_with_only_the_spare_knowing("wipe")
-
-    def go_on_beside_a_hung_disk(self, lab, count, forget, takes_snapshot=True):
-        """The backup's disk hangs as the primary dies, so it can't promise. The spare then stays off."""
-        self.assertEqual(count(), 1)
-        wait_steady(lab)
-        before = lab.status()
-        with ThreadPoolExecutor() as pool:
-            with hung_disk(lab, before["backup"]):
-                if takes_snapshot:
-                    lab.fault("snapshot arbiter")
-                lab.fault("kill primary")
-                answer = pool.submit(count)
-                wait([answer], 3)
-                lab.fault("kill all")
-            lab.fault(f"{forget} arbiter")
-            self.boot(lab, *MEMBERS, before["primary"], before["backup"])
-            time.sleep(CLAIMS_WITHIN_S)
-            lab.fault("restart")
-            self.assertEqual(answer.result(), 2)
-        self.assertEqual(count(), 3)
+        self.assert_a_restoration_awaits_the_spare(*self.start_beside_a_warm_spare())
 
     def test_and_for_a_spare_that_etcds_snapshot_knows_nothing_of(self):  # bug 1100
         lab = self.start_lab(guest=obliging.COMMAND, spares=1, unstarted=True)
@@ -284,7 +282,8 @@ class LateDisks(PowerCutTest):
         lab.fault("snapshot arbiter")
         self.boot(lab, "c")
         lab.wait_warm(30)
-        self.go_on_beside_a_hung_disk(lab, self.connect_counter(lab), "rollback", takes_snapshot=False)
+        wait_steady(lab)
+        self.assert_a_rollback_awaits_the_spare(lab, self.connect_counter(lab))
 
     def test_nor_does_an_earlier_spare_vouch_for_its_successor(self):  # bug 1170
         lab = self.start_lab(guest=obliging.COMMAND, spares=2, unstarted=True)
@@ -318,14 +317,34 @@ class LateDisks(PowerCutTest):
         self.cut_power(lab, lambda: lab.fault("heal"), protected=False)
         self.assertEqual(count(), 2)
 
-    def test_the_spare_is_awaited_however_late_etcds_snapshot_was_taken(self):
-        lab, count = self.start_counter(spares=1)
-        lab.wait_warm(30)
-        self.go_on_beside_a_hung_disk(lab, count, "rollback")
+    def test_the_spare_is_awaited_though_etcds_snapshot_is_as_late_as_the_limit(self):  # bug 960
+        lab, count = self.start_beside_a_warm_spare()
+        self.take_snapshot(lab, ETCD_GOES_BACK_UNSEEN_S)
+        self.assert_a_rollback_awaits_the_spare(lab, count)
 
     def test_and_by_a_restoration_though_it_was_cold(self):
         lab, count = self.start_counter(spares=1, set="machine.warm_spare=false")
-        self.go_on_beside_a_hung_disk(lab, count, "wipe")
+        wait_steady(lab)
+        self.assert_a_restoration_awaits_the_spare(lab, count)
+
+    def test_however_late_the_snapshot_a_backup_whose_disk_hangs_says_nothing_that_it_could_forget(self):
+        """It can't promise, so the two disks have every answer."""
+        lab, count = self.start_beside_a_warm_spare()
+        self.assertEqual(count(), 1)
+        before = lab.status()
+        with ThreadPoolExecutor() as pool:
+            with hung_disk(lab, before["backup"]):
+                for words in ("snapshot arbiter", "kill primary"):
+                    lab.fault(words)
+                answer = pool.submit(count)
+                self.assertFalse(wait([answer], 3).done)
+                lab.fault("kill all")
+            lab.fault("rollback arbiter")
+            self.boot(lab, *MEMBERS, before["primary"], before["backup"])
+            wait([answer], CLAIMS_WITHIN_S)
+            lab.fault("restart")
+            self.assertEqual(answer.result(), 2)
+        self.assertEqual(count(), 3)
 
     def lose_a_replica_with_etcd(self, role, beforehand=lambda lab: None):
         """The other goes on with the keeper once etcd is back."""

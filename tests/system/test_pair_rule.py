@@ -114,8 +114,14 @@ class PairRule(FaultTest):
             lab.wait_protected()
 
     def test_either_replica_keeps_the_state_and_is_silent_if_both_other_machines_die(self):
+        self.outlive_both_others(storage=None)
+
+    def test_also_without_storage_when_they_come_back_with_nothing(self):
+        self.outlive_both_others(storage="none")
+
+    def outlive_both_others(self, storage):
         for role in ("primary", "backup"):
-            lab = self.start_lab(spares=1, storage=None)
+            lab = self.start_lab(spares=1, storage=storage)
             with self.load_through_an_outage(lab):
                 wait_steady(lab)
                 before = lab.wait_warm()
@@ -194,13 +200,25 @@ class PairRule(FaultTest):
                 time.sleep(0.5)
 
     def test_without_storage_it_keeps_the_state_even_of_a_guest_that_is_stuck(self):
-        lab = self.start_lab(storage="none", set="service.when_alone=pause")
+        self.outlive_beside_a_stuck_guest(self.start_lab(storage="none", set="service.when_alone=pause"))
+
+    def test_and_the_guest_itself_while_the_keeper_has_room_only_for_a_tail(self):
+        def assert_is_kept(name, guest):
+            time.sleep(2)  # in which the tail would have grown into a whole copy
+            standby = lab.status()["machines"][name]
+            self.assertEqual((standby["role"], standby["guest_pid"]), ("standby", guest))
+
+        lab = self.start_lab(storage="none", fill=True, set=["service.when_alone=pause", "k:storage.keeper_mib=16"])
+        self.outlive_beside_a_stuck_guest(lab, assert_is_kept)
+
+    def outlive_beside_a_stuck_guest(self, lab, check=lambda name, guest: None):
         with self.load_through_an_outage(lab):
             wait_steady(lab)
             before = lab.status()
             backup = before["backup"]
             lab.fault("pause-guest backup")
             lab.wait_for("a stuck standby", lambda now: "Its guest is stuck" in now["machines"][backup]["note"])
+            check(backup, before["machines"][backup]["guest_pid"])
             lab.fault(f"kill {before['primary']}")
             lab.fault("resume")
             lab.wait_for("a takeover", lambda now: now["primary"] == backup)

@@ -190,7 +190,8 @@ class Stopping(PowerCutTest):
             saved_on = re.search(r"saved on (\w+) and (\w+)", said).groups()
             self.assertCountEqual(saved_on, (before["primary"], before["backup"]))
             processes.wait_until_gone(running, 10)
-            self.assertGreater(lab.restart(PROTECTED_WITHIN_S)["epoch"], before["epoch"])
+            events = lab.report(lab.restart(PROTECTED_WITHIN_S)["primary"], "history")["events"]
+            self.assertEqual(next(each["kind"] for each in events if each["epoch"] > before["epoch"]), "recovered")
             wait_steady(lab)
 
     @on_cores(4)

@@ -109,7 +109,7 @@ class Restart(RestartTest):
                 while client.sendall(b"1") or client.recv(100):
                     pass
 
-        lab = self.start(obliging.COMMAND, spares=1, keeper=True)
+        lab = self.start(obliging.COMMAND, spares=1)
         before, client = lab.wait_warm(30), self.connect(lab, timeout_s=20)
         [spare] = set("abc") - {before["primary"], before["backup"]}
         lab.fault(f"kill {spare}")

@@ -71,15 +71,18 @@ class SickMachine(FaultTest):
             lab.fault(f"wipe {before['primary']}")
             lab.wait_for("the other", lambda now: now["serving"] and now["primary"] == before["backup"])
 
-    def lose_when_slow(self, lab, **how):
+    def lose_when_slow(self, lab, mark=contextlib.nullcontext(), **how):
         def sicken(before):
             self.slow_down(lab, before["primary"], **how)
-            time.sleep(3)
+            until = time.monotonic() + 3
+            with mark:
+                self.assertEqual(lab.wait_new_epoch(before, 3)["primary"], before["backup"])
+            time.sleep(max(0, until - time.monotonic()))
 
         self.lose_in_two_steps(lab, sicken, rate=5000)
 
     def test_the_primarys_card_is_slow_only_on_the_way_in(self):
-        self.lose_when_slow(self.start_lab(storage=None), mbit=3, only_inward=True)
+        self.lose_when_slow(self.start_lab(storage=None), self.known_bug(107), mbit=3, only_inward=True)
 
     def test_the_primarys_card_is_slow_under_an_overlay(self):
         self.lose_when_slow(self.start_lab(storage=None, routed=True))

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from lab import processes
-from lab.single_faults import STEADY_S
+from lab.single_faults import STEADY_S, wait_steady
 from lab.status import is_paired
 from support import Load, SystemTest
 
@@ -161,6 +161,27 @@ class VerifiedWarmSpare(WarmSpare):
         )
         self.assertEqual(backups(status)["images_differed_total"], 0)
         return status
+
+
+class WithoutAKeeper(SystemTest):
+    """Three machines, as `abreast init` sets them up: the spare is the third seat."""
+
+    cores = 4
+    storage = None
+
+    def test_it_takes_either_place_as_warm_and_can_then_take_over(self):
+        lab = self.start_lab(fill=True, spares=1)
+        with Load(lab, **LOAD):
+            for role in ("backup", "primary"):
+                wait_steady(lab, 20)
+                before = lab.wait_warm(20)
+                [spare] = set(before["machines"]) - {before["primary"], before["backup"]}
+                [survivor] = {before["primary"], before["backup"]} - {before[role]}
+                warm_joins = lab.log(survivor).count(WARM_JOIN)
+                self.assertEqual(lab.kill(role)["primary"], survivor)
+                self.assertEqual(lab.wait_paired(20)["backup"], spare)
+                self.assertEqual(lab.log(survivor).count(WARM_JOIN), warm_joins + 1)
+                lab.fault("restart")
 
 
 class LateNews(SystemTest):

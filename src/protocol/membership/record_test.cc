@@ -63,6 +63,54 @@ TEST(Revival, ChoosesTheFurthestOfAllThatAnswerAndNamesTheSilent) {  // bug 1201
   EXPECT_TRUE(revival.revived().is_later_than(kSeated));
 }
 
+// The pair has lost power, and the third seat, which kept nothing, stays off.
+struct WithoutSilent : testing::Test {
+  static Record paired() {
+    Record record = kSeated;
+    record.backup = Member{"b", "b:1", 6};
+    record.disks.push_back({"b", "b:1"});
+    record.seats.back().keeps = false;
+    return record;
+  }
+  static Testimony disk(const std::string& name, const store::Position& position) {
+    Testimony testimony = with_state(name, position);
+    testimony.latest_seen = paired();
+    testimony.floor = testimony.last_commit = position;
+    return testimony;
+  }
+  bool is_allowed() const { return Revival({record}, witnesses).lacks_only_bystanders(); }
+
+  Record record = paired();
+  std::vector<Testimony> witnesses{disk("a", {0, 2, 10}), disk("b", {0, 2, 9})};
+};
+
+TEST_F(WithoutSilent, BothHoldersComeBackAsFromAnyPowerCut) {
+  ASSERT_TRUE(is_allowed());
+  const Record next = Revival({record}, witnesses).without_silent();
+  EXPECT_FALSE(is_revival({"a", {0, 2, 10}}, next));
+  EXPECT_THAT(next.holders(), ElementsAre(Key("a"), Key("b")));
+}
+
+TEST_F(WithoutSilent, IsRefusedIfTheSilentSeatWasKeepingCommits) {
+  record.seats.back().keeps = true;
+  EXPECT_FALSE(is_allowed());
+}
+
+TEST_F(WithoutSilent, OrAReplicaIsSilent) {
+  witnesses.front().witness = {"k", "k:1"};
+  EXPECT_FALSE(is_allowed());
+}
+
+TEST_F(WithoutSilent, OrAnyFloorIsAheadOfTheDisks) {
+  witnesses.back().floor = {0, 2, 11};
+  EXPECT_FALSE(is_allowed());
+}
+
+TEST_F(WithoutSilent, OrOneOfTheTwoDisksIsEmpty) {
+  witnesses.back() = {.witness = {"b", "b:1"}, .latest_seen = record};
+  EXPECT_FALSE(is_allowed());
+}
+
 TEST(Revival, GoesByTheLatestRecordThatAnyMachineKnows) {
   Record earlier = kSeated;
   --earlier.epoch;

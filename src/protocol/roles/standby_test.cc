@@ -340,6 +340,19 @@ TEST_F(StandbyOfAPairThatPauses, KeepsAGuestThatHangsSinceThatMayYetHaveTheLastS
   EXPECT_LT(wait_for_answer(), 100ms);
 }
 
+TEST_F(StandbyTest, AGuestThatHangsIsKeptBesideATailAndGivenUpBesideAWholeCopy) {
+  start(Warmth::kNone);
+  a().tail_grows = false;
+  b().guest_hung = true;
+  ASSERT_TRUE(comes_to_stand_by("B"));
+  wait_for_answer();
+  pair.run(10s);
+  ASSERT_EQ(b().guests_started, 1);
+  a().tail_grows = true;
+  wait_for_answer();
+  EXPECT_TRUE(pair.run_until([&] { return b().guests_started == 2; }));
+}
+
 TEST_F(StandbyOfAPairThatPauses, AndOneThatIsFoundStoppedAsItJoins) {
   put_backup_out();
   b().image_held = true;

@@ -378,6 +378,19 @@ struct OnOneEthernet : SickMachine {
     pair.run(2s);
     a().arbiter_cut = true;
   }
+  void bounce_none_of_the_primarys_pings() {
+    a().arbiter_cut = false;
+    a().neighbours_ip_lost_percent = 100;
+    cut_link();
+    pair.run(65ms);
+    a().pings_lost_percent = 100;
+  }
+  void limit_pings_beside_a_lossy_backup() {
+    b().neighbours_ip_lost_percent = 20;
+    cut_link();
+    pair.run(70ms);
+    a().pings_lost_percent = 100;
+  }
   void expect_primary_to_stay() {
     EXPECT_EQ(winner_within(300ms), "nobody");
     a().arbiter_cut = false;
@@ -463,13 +476,14 @@ TEST_F(OnOneEthernet, OrSoLittleThatAFewPingsWouldAllPass) {
   EXPECT_EQ(winner_within(75ms + kGrace), "B");
 }
 
+TEST_F(OnOneEthernet, EvenIfNoneOfItsPingsIsBounced) {
+  bounce_none_of_the_primarys_pings();
+  support::known_bug(9, [&] { EXPECT_EQ(winner_within(75ms + kGrace), "B"); });
+}
+
 // Nothing shows which machine is sick here, so the verdict is wrong.
 TEST_F(OnOneEthernet, APrimaryNoneOfWhosePingsIsBouncedTakesNothingWithIt) {
-  a().arbiter_cut = false;
-  a().neighbours_ip_lost_percent = 100;
-  cut_link();
-  pair.run(65ms);
-  a().pings_lost_percent = 100;
+  bounce_none_of_the_primarys_pings();
   outlive('A');
 }
 
@@ -492,12 +506,14 @@ TEST_F(OnOneEthernet, LossyBackupIsDroppedIfAGatewayThatLimitsPingsForwardsBack)
   expect_primary_to_stay();
 }
 
-TEST_F(OnOneEthernet, NorDoesALossyBackupBehindAGatewayThatLimitsPings) {
+TEST_F(OnOneEthernet, LossyBackupIsDroppedThoughTheGatewayLimitsPings) {
+  limit_pings_beside_a_lossy_backup();
+  support::known_bug(9, [&] { expect_primary_to_stay(); });
+}
+
+TEST_F(OnOneEthernet, ALossyBackupBehindAGatewayThatLimitsPingsTakesNothingWithIt) {
   a().arbiter_cut = false;
-  b().neighbours_ip_lost_percent = 20;
-  cut_link();
-  pair.run(70ms);
-  a().pings_lost_percent = 100;
+  limit_pings_beside_a_lossy_backup();
   outlive('B');
 }
 
