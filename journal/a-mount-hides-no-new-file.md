@@ -24,6 +24,20 @@ The same holds between `create` and a first mount, and between a boot and a moun
 
 Two first drafts were wrong. A joiner noted the time of its join, which is after the fill. And the replica and the mount shared one folder of notes: but the replica's user can't write in a folder of root's, and root must not write where that user can plant a link.
 
-**What is left.** A program that has a file open across the mount goes on writing to the disk's. A file that is removed from the disk meanwhile stays in the volume.
+## Programs that were there first
 
-**Tests.** [cover_notes_test.cc](../src/io/mount/cover_notes_test.cc), and the two that call `hides_no_file_of_a_volume_added_by` in [test_mount.py](../tests/system/test_mount.py).
+A mount covers only those who come by the path afterwards. A program with a file open, or with its working folder there, went on writing to the disk, and [nothing told](a-review-of-the-limits.md#the-bugs).
+
+| option, by reasoning | |
+|---|---|
+| Make its writes fail, by the immutable flag | Only some file systems apply that to open files, and the flag outlasts Abreast. |
+| End the program | It is not ours. |
+| Watch the folder by fanotify | That tells only after the write, and not at all while the mount is down. |
+| Try a read lease on each file | It shows no working folder, names no process, and fails on NFS whoever writes. |
+| **Look in `/proc` after covering, and count the folder as lying open while anybody holds it** | Chosen. The mount serves nothing and names the process. The next look names all that has been written since, by the rule above. |
+
+[`holders_of`](../src/io/mount/holders.h) goes by inodes, so it also finds a holder that came by a hard link or a bind mount. A fill under such a mount doesn't close the folder either, since the holder writes on.
+
+**What is left.** A file that is removed from the disk while the folder lies open stays in the volume. A mount namespace to which mounts don't spread has the volume unmounted, and its programs are found only while they hold something.
+
+**Tests.** [cover_notes_test.cc](../src/io/mount/cover_notes_test.cc), and `test_nothing_is_hidden_that_a_program_writes_by_what_it_held_before_the_mount` and the two that call `hides_no_file_of_a_volume_added_by` in [test_mount.py](../tests/system/test_mount.py).

@@ -435,15 +435,39 @@ class Outages(VolumeTest):
         os.kill(mount, signal.SIGTERM)
         lab.wait_for("the advice", lambda _: "its mount has ended" in str(lab.report("b", "status")["advice"]))
 
-    def hides_no_file_of_a_volume_added_by(self, *command):
-        def mount_again(machine):
-            logged = self.enterContext(tempfile.NamedTemporaryFile("r"))
-            words = [os.path.join(lab.layout.scratch, "abreast"), "mount", lab.layout.configuration(machine)]
-            mount = self.enterContext(subprocess.Popen(lab.layout.on(machine, words), stderr=logged))
-            self.addCleanup(mount.kill)
-            lab.wait_for("the mount", lambda _: str(spool) in Path(logged.name).read_text())
-            return logged
+    def mount_again(self, machine, awaited):
+        """Gives the new mount's log, once that has those words."""
+        lab, logged = self.lab, self.enterContext(tempfile.NamedTemporaryFile("r"))
+        words = [os.path.join(lab.layout.scratch, "abreast"), "mount", lab.layout.configuration(machine)]
+        mount = self.enterContext(subprocess.Popen(lab.layout.on(machine, words), stderr=logged))
+        self.addCleanup(mount.kill)
+        lab.wait_for(awaited, lambda _: awaited in Path(logged.name).read_text())
+        return Path(logged.name)
 
+    def test_nothing_is_hidden_that_a_program_writes_by_what_it_held_before_the_mount(self):
+        spool = self.make_folder()
+        (spool / "ledger").write_text("1")
+        lab = self.start(storage=None, set=[f"guest.folder={spool}"])
+        writer, worker = self.program("a"), self.program("a")
+        run(writer, f"ledger = os.open('{spool}/ledger', os.O_WRONLY | os.O_APPEND)")
+        run(worker, f"os.chdir('{spool}')")
+        for machine in "ab":
+            change_settings(lab, machine, "guest", volumes=[str(self.volume), str(spool)])
+        lab.command("abreast", "primary", "deploy", "--timeout", "20", "--yes")
+        log = self.mount_again("a", f"Process {max(writer.process.pid, worker.process.pid)} (python3) still holds")
+        self.assertEqual(log.read_text().count("still holds"), 2, "The guests only seem to work there.")
+        self.assertIn("Stop the programs", lab.output_of("a", "status"))
+        self.assertIn("not connected", self.try_shell("a", f"cat {spool}/ledger").stderr)
+        run(writer, "os.write(ledger, b'2'); os.close(ledger)")
+        run(worker, "open('job', 'w').write('3'); os.chdir('/')")
+        self.assertIn(f"{spool}/job", self.mount_again("a", f"{spool}/ledger").read_text())
+        self.shell("a", f"mv /run/abreast-disk{spool}/* .")
+        run(worker, f"os.chdir('/run/abreast-disk{spool}')")  # as an operator would
+        self.mount_again("a", f"{spool} is mounted")
+        self.shell("a", f"mv ledger job {spool}")
+        self.assertEqual(self.client()("[open(name).read() for name in ('ledger', 'job')]"), ["12", "3"])
+
+    def hides_no_file_of_a_volume_added_by(self, *command):
         spool = self.make_folder()
         (spool / "early").write_text("1")
         lab = self.start(storage=None)
@@ -454,14 +478,14 @@ class Outages(VolumeTest):
         lab.wait_protected(30)
         for machine in "ab":
             self.assertIn(f"The volume {spool} is not mounted", lab.output_of(machine, "status"))
-            log = mount_again(machine)
-            lab.wait_for("its name", lambda _: f"{spool}/late" in Path(log.name).read_text())
-            self.assertNotIn("early", log.read())
+            log = self.mount_again(machine, str(spool))
+            lab.wait_for("its name", lambda _: f"{spool}/late" in log.read_text())
+            self.assertNotIn("early", log.read_text())
             self.assertIn("not connected", self.try_shell(machine, f"echo 3 >{spool}/later").stderr)
             self.assertIn("the mount would hide them", lab.output_of(machine, "status"))
             self.shell(machine, "touch other-volumes-work")
         self.shell("a", f"mv /run/abreast-disk{spool}/late .")
-        mount_again("a")
+        self.mount_again("a", str(spool))
         self.shell("a", f"mv late {spool}")
         self.assertEqual(self.client()(f"[open('{spool}/' + name).read() for name in ('early', 'late')]"), ["1", "2"])
         self.assertNotIn(f"The volume {spool}", lab.output_of("a", "status"))

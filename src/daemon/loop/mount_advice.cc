@@ -35,9 +35,10 @@ std::vector<std::string> advice_on_mounts(const std::vector<config::Path>& volum
 std::string advice_on_files_left_out(const config::Path& volume) {
   return fmt::format(
       "The volume {0} fails other programs here, since files were written to this machine's disk "
-      "while it was not mounted, and the mount would hide them. The mount's log names them. Move "
-      "them out of {1}, run `systemctl restart abreast-mount`, and copy those that the server "
-      "needs to {0}.",
+      "while it was not mounted, or a program that has them or their folder open can still write "
+      "them, and the mount would hide them. The mount's log names the programs and the files. Stop "
+      "the programs, move the files out of {1}, run `systemctl restart abreast-mount`, and copy "
+      "those that the server needs to {0}.",
       volume.string(), io::covered_folder_of(volume).string());
 }
 

@@ -34,9 +34,14 @@ mount::Client::Settings client_settings(const config::Config& config, wire::Ipv4
           .volumes = Buffer(paths.begin(), paths.end())};
 }
 
-void log_refusal(const config::Path& volume, std::span<const config::Path> left_out) {
+void log_refusal(const config::Path& volume, const io::CoverNotes::LeftOut& found) {
   constexpr size_t kMostNamed = 100;
   spdlog::error(advice_on_files_left_out(volume));
+  for (const io::Holder& holder : found.holders) {
+    spdlog::error("Process {} ({}) still holds the disk's {}", holder.pid, holder.program,
+                  holder.path.string());
+  }
+  const std::span left_out(found.files);
   for (const config::Path& file : left_out.first(std::min(left_out.size(), kMostNamed)))
     spdlog::error("Not in the volume: {}", file.string());
   if (left_out.size() > kMostNamed) spdlog::error("And {} more.", left_out.size() - kMostNamed);
@@ -73,7 +78,7 @@ void MountLoop::mount(uint16_t volume) {
   latest_[volume] = id;
   // Its path then stays covered and fails, so that no more is written astray, nor read stale.
   const auto left_out =
-      cover_notes(config_).files_left_out(path, io::covered_folder_of(path), was_covered);
+      cover_notes(config_).left_out(path, io::covered_folder_of(path), was_covered);
   if (!left_out.empty()) return log_refusal(path, left_out);
   served_.push_back({id, std::move(mark),
                      std::make_unique<FileSystem>(std::move(device), path, id, volume, client_,

@@ -90,7 +90,9 @@ void CoverNotes::write(const Path& file, const Note& note) {
 
 void CoverNotes::note_filling(const Path& volume, bool is_from_here, bool is_covered) const {
   if (!is_from_here && (is_covered || awaits_look(volume))) return;
-  write(replicas_folder_ / name_for(volume), {files_time(), is_covered ? this_boot() : ""});
+  // A mount that has refused may have done so for a holder, who writes on after the fill.
+  const bool is_shut = is_covered && !awaits_look(volume);
+  write(replicas_folder_ / name_for(volume), {files_time(), is_shut ? this_boot() : ""});
 }
 
 bool CoverNotes::awaits_look(const Path& volume) const {
@@ -111,17 +113,21 @@ std::optional<Duration> CoverNotes::open_since(const Path& volume, bool was_cove
   return std::max(note->at, files_time() - time_by(CLOCK_BOOTTIME));
 }
 
-std::vector<fs::path> CoverNotes::files_left_out(const Path& volume, const Path& disk,
-                                                 bool was_covered) const {
+// Holders are sought first, since one may write and then end.
+CoverNotes::LeftOut CoverNotes::left_out(const Path& volume, const Path& disk,
+                                         bool was_covered) const {
+  const Path note = mounts_folder_ / name_for(volume);
   const std::optional<Duration> since = open_since(volume, was_covered);
-  std::vector<Path> files;
-  if (since) {
-    write(mounts_folder_ / name_for(volume),
-          {*since});  // The folder is covered by now, whatever follows.
-    files = files_changed_since(disk, *since);
+  const Duration began = files_time();
+  if (since) write(note, {*since});  // The folder is covered by now, whatever follows.
+  LeftOut found{.holders = holders_of(disk)};
+  if (since) found.files = files_changed_since(disk, *since);
+  if (found.empty()) {
+    write(note, {files_time(), this_boot()});
+  } else if (!since) {
+    write(note, {began});
   }
-  if (files.empty()) write(mounts_folder_ / name_for(volume), {files_time(), this_boot()});
-  return files;
+  return found;
 }
 
 void CoverNotes::note_mounted() const {

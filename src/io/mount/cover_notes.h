@@ -1,6 +1,7 @@
 // Until a volume is mounted, programs write to the disk's folder, which the service never reads
 // again. So each machine notes since when that folder has lain open, and a mount hides no file that
-// has changed since: journal/a-mount-hides-no-new-file.md.
+// has changed since. It lies open for as long as a program holds a part of it, too:
+// journal/a-mount-hides-no-new-file.md.
 #pragma once
 
 #include <filesystem>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "io/mount/holders.h"
 
 namespace abreast::io {
 
@@ -18,6 +20,13 @@ class CoverNotes {
  public:
   using Path = std::filesystem::path;
 
+  struct LeftOut {
+    bool empty() const { return files.empty() && holders.empty(); }
+
+    std::vector<Path> files;      // that have changed while the folder lay open
+    std::vector<Holder> holders;  // for whom it still does
+  };
+
   // Each has a folder of its own, since root must write nowhere that the replica's user can.
   CoverNotes(const Path& state_folder, const std::string& service)
       : replicas_folder_(state_folder / "mounts" / service),
@@ -25,12 +34,12 @@ class CoverNotes {
 
   // The service is about to fill that volume: from this machine's disk, or else from another's.
   void note_filling(const Path& volume, bool is_from_here, bool is_covered) const;
-  // For a mount that has just covered the folder, which it now reaches at `disk`. Gives the files
-  // that have changed while it lay open, and goes on doing so until they have gone. Throws Error.
-  std::vector<Path> files_left_out(const Path& volume, const Path& disk, bool was_covered) const;
+  // For a mount that has just covered the folder, which it now reaches at `disk`. It goes on
+  // giving such files until they have gone. Throws Error.
+  LeftOut left_out(const Path& volume, const Path& disk, bool was_covered) const;
   // The mount has covered every volume that the machine's file names.
   void note_mounted() const;
-  // The last mount found such files, or none has looked yet.
+  // The last mount found something left out, or none has looked yet.
   bool awaits_look(const Path& volume) const;
 
  private:

@@ -1,9 +1,13 @@
 #include "io/mount/cover_notes.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <fstream>
 #include <thread>
+
+#include "base/descriptor.h"
 
 namespace abreast::io {
 namespace {
@@ -28,7 +32,16 @@ class CoverNotesTest : public testing::Test {
     std::this_thread::sleep_for(kLongerThanATick);
     notes_.note_filling(disk_, is_from_here, is_covered);
   }
-  Files mount(bool was_covered = false) { return notes_.files_left_out(disk_, disk_, was_covered); }
+  Files mount(bool was_covered = false) { return notes_.left_out(disk_, disk_, was_covered).files; }
+  // What this process is found to hold.
+  Files held() {
+    Files paths;
+    for (const Holder& holder : notes_.left_out(disk_, disk_, true).holders) {
+      EXPECT_EQ(holder.pid, getpid());
+      paths.push_back(holder.path);
+    }
+    return paths;
+  }
   void reboot() {
     for (const fs::path& file : fs::directory_iterator(top_ / "state-mount/cards")) {
       int64_t at = 0;
@@ -93,6 +106,48 @@ TEST_F(CoverNotesTest, WhatIsWrittenBetweenABootAndTheMountIsNamed) {
   reboot();
   const fs::path job = put("job");
   EXPECT_EQ(mount(), Files{job});
+}
+
+TEST_F(CoverNotesTest, WhoeverCanStillWriteThereIsNamedByWhateverWayItCame) {
+  const fs::path ledger = put("spool/ledger");
+  fs::create_hard_link(ledger, top_ / "link");
+  auto held_by_opening = [&](const fs::path& path, int flags) {
+    const Descriptor file(open(path.c_str(), flags));
+    return held();
+  };
+  EXPECT_EQ(held_by_opening(ledger, O_WRONLY), Files{ledger});
+  EXPECT_EQ(held_by_opening(top_ / "link", O_RDWR), Files{ledger});
+  EXPECT_EQ(held_by_opening(disk_ / "spool", O_RDONLY), Files{disk_ / "spool"});
+  EXPECT_EQ(held_by_opening(ledger, O_RDONLY), Files{});
+  EXPECT_EQ(held_by_opening(put("../other"), O_WRONLY), Files{});
+
+  const fs::path before = fs::current_path();
+  fs::current_path(disk_);
+  EXPECT_EQ(held(), Files{disk_});
+  fs::current_path(before);
+  EXPECT_EQ(held(), Files{});
+}
+
+TEST_F(CoverNotesTest, SoIsOneThatHasOnlyAMappingLeft) {
+  if (geteuid() != 0) GTEST_SKIP() << "Only root may follow a mapping to its file.";
+  const fs::path ledger = put("ledger");
+  void* mapping =
+      mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, Descriptor(open(ledger.c_str(), O_RDWR)).get(), 0);
+  EXPECT_EQ(held(), Files{ledger});
+  munmap(mapping, 1);
+}
+
+TEST_F(CoverNotesTest, WhatAHolderWritesIsNamedOnceItHasGoneUnlessAFillHasTakenItIn) {
+  put("rates");
+  std::ofstream ledger(put("ledger"), std::ios::app);
+  EXPECT_EQ(held(), Files{disk_ / "ledger"});
+  EXPECT_TRUE(notes_.awaits_look(disk_));
+  put("early");
+  EXPECT_EQ(mount(true), Files{disk_ / "early"});
+  fill(true, true);
+  ledger << "debit";
+  ledger.close();
+  EXPECT_EQ(mount(true), Files{disk_ / "ledger"});
 }
 
 }  // namespace
