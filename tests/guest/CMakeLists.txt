@@ -21,13 +21,15 @@ target_link_options(static_program PRIVATE -static)
 set_target_properties(library_checks PROPERTIES ENABLE_EXPORTS ON)
 
 set(modules cloned_plugin lazy_plugin lsl_plugin namesake_plugin sealing_plugin shifted_clock stack_plugin
-    untrapped_plugin wrapper_plugin)
+    untrapped_plugin untrapped_tableless_plugin wrapper_plugin)
 foreach(module ${modules})
-  add_library(${module} MODULE ${module}.cc)
+  string(REPLACE _tableless "" source ${module}.cc)
+  add_library(${module} MODULE ${source})
   target_compile_options(${module} PRIVATE -fno-sanitize=all)
   target_link_options(${module} PRIVATE -fno-sanitize=all)
   set_target_properties(${module} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
+target_compile_options(untrapped_tableless_plugin PRIVATE -fno-exceptions -fno-asynchronous-unwind-tables)
 
 abreast_library(guest_driver SOURCES client.cc driver.cc note_checker.cc USES launch mirror)
 target_compile_definitions(guest_driver PUBLIC BUILD_FOLDER="${PROJECT_BINARY_DIR}")

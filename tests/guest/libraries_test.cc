@@ -1,5 +1,6 @@
 // The runtime shares a process with the server's libraries, and must not come between them.
 #include <gmock/gmock.h>
+#include <sched.h>
 
 #include <filesystem>
 #include <set>
@@ -7,7 +8,6 @@
 
 #include "base/test_support.h"
 #include "client.h"
-#include "support/known_bug.h"
 
 namespace abreast::launch {
 namespace {
@@ -103,11 +103,15 @@ TEST_F(WithPlugins, ALibraryGetsTheServicesClocksWhereTheVdsoIsSealed) {  // bug
 // The input log is then not used, since no replay might give the same answers.
 class UnseenInput : public WithPlugins {
  protected:
-  wire::Repeats repeats_with(const std::string& plugin) {
+  GuestProcess::Options drawing_with(const std::string& plugin) {
     auto options = options_for({"drawing_server", "draw"});
     options.reports_draws = true;
     options.environment = {"LD_PRELOAD=" + (fs::path(folder_.path()) / plugin).string()};
-    Driver driver(options);
+    return options;
+  }
+
+  wire::Repeats repeats_with(const std::string& plugin) {
+    Driver driver(drawing_with(plugin));
     driver.run();
     driver.skip(2ms);
     driver.run();
@@ -129,9 +133,26 @@ TEST_F(UnseenInput, AndOfAnyCodeWhereThePageOfTimesIsSealed) {
   EXPECT_EQ(draws_, 7) << "It must still replay what another kernel has logged.";
 }
 
-TEST_F(UnseenInput, AndOfCodeThatAsksByCpuidWhereThatCannotBeTrapped) {
-  const wire::Repeats repeats = repeats_with("libuntrapped_plugin.so");
-  support::known_bug(346, [&] { EXPECT_EQ(repeats, wire::Repeats::kAsFarAsSeen); });
+TEST_F(UnseenInput, AndOfCpuidThatCanNeitherBeTrappedNorBeToldFromData) {  // bug 346
+  EXPECT_EQ(repeats_with("libuntrapped_tableless_plugin.so"), wire::Repeats::kAsFarAsSeen);
+}
+
+TEST_F(UnseenInput, ButAnyOtherCpuidGivesTheSameOnEveryProcessor) {  // bug 346
+  cpu_set_t allowed;
+  ASSERT_EQ(sched_getaffinity(0, sizeof allowed, &allowed), 0);
+  if (CPU_COUNT(&allowed) < 2) GTEST_SKIP() << "There is only one processor.";
+  Driver driver(drawing_with("libuntrapped_plugin.so"));
+  for (int processor = 0, batches = 0; batches < 2; ++processor) {
+    if (!CPU_ISSET(processor, &allowed)) continue;
+    cpu_set_t one{};
+    CPU_SET(processor, &one);
+    ASSERT_EQ(sched_setaffinity(driver.process().pid(), sizeof one, &one), 0);
+    driver.run();
+    driver.skip(2ms);
+    ++batches;
+  }
+  EXPECT_EQ(driver.log(), "unmoved\n");
+  EXPECT_EQ(driver.repeats(), wire::Repeats::kExactly);
 }
 
 TEST_F(WithPlugins, OneThatChoosesRoutinesForOthersMayUseAnyFeature) {

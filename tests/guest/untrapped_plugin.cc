@@ -11,6 +11,7 @@
 
 #include <cerrno>
 #include <cstddef>
+#include <cstdio>
 #include <iterator>
 
 extern "C" {
@@ -19,6 +20,13 @@ unsigned processors_number() {
   unsigned eax = 0, ebx = 0, ecx = 0, edx = 0;
   __cpuid(1, eax, ebx, ecx, edx);
   return ebx >> 24;
+}
+
+// The test moves it to another processor meanwhile.
+__attribute__((constructor)) static void ask_twice() {
+  const unsigned first = processors_number();
+  usleep(1000);
+  dprintf(STDOUT_FILENO, processors_number() == first ? "unmoved\n" : "moved\n");
 }
 
 static void do_nothing() {}

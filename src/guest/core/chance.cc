@@ -9,6 +9,7 @@
 #include "guest/core/cores.h"
 #include "guest/core/image.h"
 #include "guest/core/machine.h"
+#include "guest/core/processor.h"
 #include "guest/core/surroundings.h"
 
 // Of libgcc, which has no header for it. It finds a function by the tables for unwinding.
@@ -24,9 +25,11 @@ namespace {
 
 using Verdict = ChanceSites::Verdict;
 
-// Each opcode begins with kEscape. kTrappedRandom is a MOV from a debug register.
+// Each opcode begins with kEscape. kTrappedRandom is a MOV from a debug register, and
+// kTrappedCpuid is CLTS.
 constexpr uint8_t kEscape = 0x0f;
 constexpr uint8_t kRandom = 0xc7, kTrappedRandom = 0x21;
+constexpr uint8_t kCpuid = 0xa2, kTrappedCpuid = 0x06;
 constexpr uint8_t kRdtsc = 0x31;
 constexpr uint8_t kLsl = 0x03;  // it can give the processor's number, and never traps
 constexpr uint8_t kSystem = 0x01, kRdtscp = 0xf9;
@@ -74,9 +77,33 @@ bool add_sites_in(Bytes segment) {
   return has_all;
 }
 
+bool add_cpuid_in(Bytes segment) {
+  bool has_all = true;
+  for (size_t at = 0; at + 1 < segment.size(); ++at) {
+    if (segment[at] == kEscape && segment[at + 1] == kCpuid)
+      has_all &= add_site(&segment[at], segment);
+  }
+  return has_all;
+}
+
+// Of the server's.
+bool holds_for_all_code(bool (*add_sites)(Bytes segment)) {
+  bool has_all = true;
+  for_each_loaded_object([&](const dl_phdr_info& object, auto segments) {
+    for (const Elf64_Phdr& segment : segments) {
+      const uintptr_t begin = object.dlpi_addr + segment.p_vaddr;
+      const bool is_own = reinterpret_cast<uintptr_t>(&find_sites) - begin < segment.p_memsz;
+      if ((segment.p_flags & PF_X) == 0 || is_own || is_vdso(object)) continue;
+      has_all = has_all && segment.p_flags == (PF_R | PF_X) &&
+                add_sites({reinterpret_cast<const uint8_t*>(begin), segment.p_filesz});
+    }
+  });
+  return has_all;
+}
+
 void replace(uint8_t& byte, uint8_t value) {
   const uintptr_t page = reinterpret_cast<uintptr_t>(&byte) & -kPageBytes;
-  constexpr const char* kAction = "watch the server's use of RDRAND";
+  constexpr const char* kAction = "watch the server's use of RDRAND and CPUID";
   or_die(kernel(SYS_mprotect, page, kPageBytes, kReadWrite | PROT_EXEC), kAction);
   byte = value;
   or_die(kernel(SYS_mprotect, page, kPageBytes, PROT_READ | PROT_EXEC), kAction);
@@ -89,7 +116,7 @@ bool protect_kernels_times(int protection) {
   return kernel(SYS_mprotect, own().kernels_times, own().kernels_times_bytes, protection) == 0;
 }
 
-// The same instructions trap on every machine, whatever else it can't see. A replay that trapped
+// The same instructions draw on every machine, whatever else it can't see. A replay that trapped
 // others than the logged run did would take the draws for the wrong ones.
 void set_traps() {
   if (control().chance_sites.is_wanted == 0 || cores::are_several()) return;
@@ -100,8 +127,9 @@ void set_traps() {
   own().has_read_all_code &=
       std::ranges::count(sites, Verdict::kUnknown, &ChanceSites::Site::verdict) == 0;
   for (const ChanceSites::Site& site : sites) {
-    if (site.verdict == Verdict::kDraws)
-      replace(reinterpret_cast<uint8_t*>(site.address)[1], kTrappedRandom);
+    if (site.verdict != Verdict::kDraws) continue;
+    uint8_t& opcode = reinterpret_cast<uint8_t*>(site.address)[1];
+    replace(opcode, opcode == kCpuid ? kTrappedCpuid : kTrappedRandom);
   }
 }
 
@@ -140,19 +168,11 @@ uint64_t rdpid() { return read_counter().second; }
 
 }  // namespace
 
+// CPUID comes last, so that every machine finds the same draws, whether or not it looks for that.
 void find_sites() {
   if (control().chance_sites.is_wanted == 0) return;
-  bool has_all = true;
-  for_each_loaded_object([&](const dl_phdr_info& object, auto segments) {
-    for (const Elf64_Phdr& segment : segments) {
-      const uintptr_t begin = object.dlpi_addr + segment.p_vaddr;
-      const bool is_own = reinterpret_cast<uintptr_t>(&find_sites) - begin < segment.p_memsz;
-      if ((segment.p_flags & PF_X) == 0 || is_own || is_vdso(object)) continue;
-      has_all = has_all && segment.p_flags == (PF_R | PF_X) &&
-                add_sites_in({reinterpret_cast<const uint8_t*>(begin), segment.p_filesz});
-    }
-  });
-  own().has_read_all_code = has_all;
+  own().has_read_all_code =
+      holds_for_all_code(add_sites_in) && (can_trap_cpuid() || holds_for_all_code(add_cpuid_in));
 }
 
 void note_new_code() { has_new_code = true; }
@@ -203,6 +223,7 @@ bool emulate(mcontext_t& context) {
   const uint8_t prefix = *at == kNarrow || *at == kRepeat ? *at++ : 0;
   const uint8_t rex = (*at & 0xf0) == kRex ? *at++ : 0;
   if (at[0] != kEscape) return false;
+  if (at[1] == kTrappedCpuid && !machine().traps_cpuid) return answer_cpuid(context), true;
   if (at[1] == kTrappedRandom && at[2] >= kFirstRdrand) {
     const uint64_t value = draw(prefix == kRepeat ? rdpid : at[2] < kFirstRdseed ? rdrand : rdseed);
     greg_t& target = registers[kRegisters[(at[2] & 7) + ((rex & kRexHigh) != 0 ? 8 : 0)]];

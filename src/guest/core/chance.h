@@ -4,6 +4,7 @@
 // With the log, RDTSC and RDTSCP fault. Nothing makes RDRAND, RDSEED or RDPID do so, so each in the
 // server's code is replaced by a privileged instruction of the same length. The fault then draws in
 // its place. Each twin still draws for itself. The values are reported, and given back in a replay.
+// CPUID gives the processor's number, so it is replaced too where it can't be trapped.
 #pragma once
 
 #include <sys/ucontext.h>

@@ -148,6 +148,9 @@ void enlarge_loaders_save_area(uintptr_t begin, uintptr_t end) {
   *found = std::max(*found, kEnoughBytes);
 }
 
+// To allow it, as it is already, fails where it can't be forbidden.
+bool can_trap_cpuid() { return kernel(SYS_arch_prctl, ARCH_SET_CPUID, 1) == 0; }
+
 void mask_processor() {
   Control& shared = control();
   record_answers();
@@ -166,13 +169,19 @@ void report_features() {
 }
 
 bool emulate_cpuid(mcontext_t& context) {
-  greg_t* registers = context.gregs;
+  const greg_t* registers = context.gregs;
   constexpr greg_t kGeneralProtectionFault = 13;
   const auto* instruction = reinterpret_cast<const uint8_t*>(registers[REG_RIP]);
   if (registers[REG_TRAPNO] != kGeneralProtectionFault || instruction[0] != kCpuidInstruction[0] ||
       instruction[1] != kCpuidInstruction[1]) {
     return false;
   }
+  answer_cpuid(context);
+  return true;
+}
+
+void answer_cpuid(mcontext_t& context) {
+  greg_t* registers = context.gregs;
   const CpuidAnswer* found = find_answer(registers[REG_RAX], registers[REG_RCX]);
   CpuidAnswer answer = found != nullptr ? *found : CpuidAnswer{};
   registers[REG_RAX] = answer[0];
@@ -180,7 +189,6 @@ bool emulate_cpuid(mcontext_t& context) {
   registers[REG_RCX] = answer[2];
   registers[REG_RDX] = answer[3];
   registers[REG_RIP] += kCpuidInstruction.size();
-  return true;
 }
 
 }  // namespace abreast::guest

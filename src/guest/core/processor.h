@@ -2,7 +2,7 @@
 // in the image, so every machine that the image reaches must have each feature that was shown.
 //
 // Where the processor can trap CPUID, the answers come from the image. They are then the same on
-// every machine, whatever more it has.
+// every machine, whatever more it has. So they are where chance.h has replaced the instruction.
 #pragma once
 
 #include <ucontext.h>
@@ -15,6 +15,9 @@ namespace abreast::guest {
 // first machine's need. If [begin, end) holds that size, this makes it enough for any machine.
 void enlarge_loaders_save_area(uintptr_t begin, uintptr_t end);
 
+// Call before mask_processor().
+bool can_trap_cpuid();
+
 // Call once, when SIGSEGV is caught and before any library's initializer has run.
 void mask_processor();
 
@@ -23,5 +26,7 @@ void report_features();
 
 // For SIGSEGV's handler. If the fault was a CPUID instruction, carries it out and returns true.
 bool emulate_cpuid(mcontext_t& context);
+// Carries one out, whatever two bytes stand in its place.
+void answer_cpuid(mcontext_t& context);
 
 }  // namespace abreast::guest

@@ -19,7 +19,7 @@ static bool has_usual_prefixes(Bytes prefixes) {
 ChanceSites::Verdict judge_site(Bytes code, size_t opcode_at) {
   constexpr std::array kDrawing = {ZYDIS_MNEMONIC_RDRAND, ZYDIS_MNEMONIC_RDSEED,
                                    ZYDIS_MNEMONIC_RDPID};
-  const bool may_draw = code[opcode_at + 1] == 0xc7;  // or else it may be LSL
+  const bool may_be_lsl = code[opcode_at + 1] == 0x03;
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
   ZydisDecodedInstruction instruction{};
@@ -28,10 +28,11 @@ ChanceSites::Verdict judge_site(Bytes code, size_t opcode_at) {
     at += instruction.length;
     if (!ZYAN_SUCCESS(ZydisDecoderDecodeInstruction(&decoder, nullptr, &code[at], code.size() - at,
                                                     &instruction))) {
-      return may_draw ? kUnknown : kHarmless;
+      return may_be_lsl ? kHarmless : kUnknown;
     }
   }
   if (instruction.mnemonic == ZYDIS_MNEMONIC_LSL) return kUnknown;
+  if (instruction.mnemonic == ZYDIS_MNEMONIC_CPUID) return at == opcode_at ? kDraws : kUnknown;
   if (std::ranges::count(kDrawing, instruction.mnemonic) == 0) return kHarmless;
   return has_usual_prefixes(code.subspan(at, opcode_at - at)) ? kDraws : kUnknown;
 }

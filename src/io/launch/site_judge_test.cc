@@ -33,6 +33,13 @@ TEST(SiteJudge, SoIsALookAtTheProcessorsNumberButNotItsBytesAlone) {
   EXPECT_EQ(judge({0x06, 0x0f, 0x03, 0xc0}, 1), kHarmless);
 }
 
+TEST(SiteJudge, CpuidIsJudgedAsADrawIs) {                          // bug 346
+  EXPECT_EQ(judge({0x55, 0x0f, 0xa2}, 1), kDraws);                 // push; cpuid
+  EXPECT_EQ(judge({0xb8, 0x0f, 0xa2, 0x00, 0x00}, 1), kHarmless);  // mov
+  EXPECT_EQ(judge({0x48, 0x0f, 0xa2}, 1), kUnknown);
+  EXPECT_EQ(judge({0x06, 0x0f, 0xa2}, 1), kUnknown);
+}
+
 TEST(SiteJudge, AGuestCannotLeadItOutsideTheSharedCode) {
   const auto shared = std::make_unique<ChanceSites>();
   shared->count = UINT32_MAX;
