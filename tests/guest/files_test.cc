@@ -944,6 +944,66 @@ TEST_F(Paired, TheServerDoesNotWaitLongForOneThatTheBackupLacks) {
   support::known_bug(34, [&] { EXPECT_EQ(answer, "ok\n"); });
 }
 
+// The backup has been put out, and a keeper is given each commit.
+class Lone : public Paired {
+ protected:
+  void lose_backup() { session_->guest.set_file_answer({.is_given = 1}); }
+  uint64_t image_mib() { return session_->guest.process().resident_bytes() >> 20; }
+};
+
+TEST_F(Lone, ALargeFileThatOnlyThePrimaryHasCanBeReadJustAfterItWasOpened) {
+  put("disk/cards", "old" + letters(30 << 20));
+  start(in_folder());
+  lose_backup();
+  ASSERT_EQ(open("cards", "new"), "ok\n");
+  EXPECT_EQ(read_after_failover("cards"), "old\n");
+}
+
+TEST_F(Lone, SoCanOneForWhichOthersHaveLeftNoRoom) {
+  auto options = in_folder();
+  options.limits[Limit::kFiles] = 200;
+  start(options);
+  lose_backup();
+  for (const char* name : {"rates", "cards"}) {
+    put(std::string("disk/") + name, "old" + letters(10 << 20));
+    ASSERT_EQ(open(name, "new"), "ok\n");
+  }
+  EXPECT_EQ(read_after_failover("cards"), "old\n");
+}
+
+TEST_F(Lone, OneThatTheLatestBackupHadIsNotCopied) {
+  const std::string text = letters(30 << 20);
+  put("disk/cards", text);
+  start(in_folder());
+  const uint64_t before = image_mib();
+  fs::last_write_time(folder_ / "disk/cards", fs::file_time_type());
+  meanwhile_ = [&] { fs::last_write_time(folder_ / "backups/cards", fs::file_time_type()); };
+  ASSERT_EQ(open("cards", text), "ok\n");
+  client().ask("close");
+  lose_backup();
+  session_->guest.skip(1min);
+  ASSERT_EQ(open("cards", text), "ok\n");
+  EXPECT_LT(image_mib(), before + 10);
+  client().ask("close");
+  session_->guest.set_file_answer({.has_backup = 1});
+  client().run();
+  lose_backup();
+  ASSERT_EQ(open("cards", "new"), "ok\n");
+  EXPECT_GE(image_mib(), before + 29) << "It was another backup.";
+}
+
+TEST_F(Lone, OneThatIsOpenedForEachRequestIsCopiedOnceAndLetGoLater) {
+  put("disk/cards", letters(30 << 20));
+  start(in_folder());
+  lose_backup();
+  ASSERT_EQ(open("cards", "new"), "ok\n");
+  client().ask("close");
+  EXPECT_EQ(open("cards", "new", 0), "ok\n");
+  client().ask("close");
+  client().wait(11s);
+  EXPECT_EQ(open("cards", "new", 0), "");
+}
+
 // Another program writes to a file that the server follows.
 class Feed : public Paired {
  protected:

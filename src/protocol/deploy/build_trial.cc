@@ -65,12 +65,14 @@ BuildTrial::BuildTrial(Environment& environment, const Clocks& clocks, ServiceCl
   }
 }
 
-// No ACK can come, so the guest's TCP is told not to miss any.
+// No ACK can come, so the guest's TCP is told not to miss any. Nor can the backup be asked for a
+// file, which matters only if the state may be kept.
 void BuildTrial::issue(uint8_t flags, std::optional<wire::Order> order,
                        const std::vector<Buffer>& packets) {
   stamp_ns_ = std::max(stamp_ns_, service_clock_.stamp(clocks_.now));
   const wire::Batch batch{.flags = static_cast<uint8_t>(flags | wire::Batch::kBacklog),
                           .order_count = order.has_value(),
+                          .file_answer = {.is_given = order_.rehearsed_signal == 0},
                           .packet_count = static_cast<uint32_t>(packets.size()),
                           .number = batch_,
                           .stamp_ns = stamp_ns_};

@@ -641,7 +641,9 @@ TEST_F(NodeTest, QuestionAboutAFileWaitsForAnInstallAndItsAnswerEndsWithTheBacku
     EXPECT_TRUE(told.has_backup && told.has_file && told.number == 7);
   pair.kill('B');
   ASSERT_TRUE(pair.run_until([&] { return !a().guest().file_answer.has_backup; }));
-  EXPECT_FALSE(pair.arbiter.record().backup || a().guest().file_answer.is_given);
+  EXPECT_FALSE(pair.arbiter.record().backup);
+  const wire::FileAnswer alone = a().guest().file_answer;
+  EXPECT_TRUE(alone.is_given && !alone.has_file && alone.number == 0) << "A keeper has commits.";
 }
 
 TEST_F(NodeTest, BackupThatIsUnfitKeepsItsStateUntilTheRecordHasChanged) {

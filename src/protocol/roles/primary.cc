@@ -342,7 +342,10 @@ void Primary::issue_batch(uint8_t flags, Batcher::Brings brings) {
   if (!has_cut()) file_answer_ = {};
   file_answer_.has_backup = is_backups_cut || has_cut();
   has_new_answer_ = false;
-  auto [header, bytes, waited] = batcher_.issue(flags, file_answer_, brings);
+  wire::FileAnswer told = file_answer_;
+  told.is_given |=
+      !told.has_backup && replica_.settings.mode != Mode::kSolo && !durability_.is_alone();
+  auto [header, bytes, waited] = batcher_.issue(flags, told, brings);
   answer_waits_.on_input(header.number, replica_.clocks.now - waited);
   if (batcher_.mirroring()) stream_->send_input(bytes, waited);
   if (stream_) stream_->prefetch(guest_.asked());

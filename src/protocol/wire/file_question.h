@@ -19,8 +19,8 @@ struct FileQuestion {
 
 // Each batch has the latest.
 struct FileAnswer {
-  uint8_t has_backup : 1 = 0;  // that could take over from this batch. All else is 0 without one
-  uint8_t is_given : 1 = 0;
+  uint8_t has_backup : 1 = 0;  // that could take over from this batch
+  uint8_t is_given : 1 = 0;    // Without one: another machine may get this state all the same
   uint8_t has_file : 1 = 0;
   uint8_t number : 5 = 0;  // the question's
 };

@@ -14,31 +14,34 @@ class Vouched {
  public:
   bool includes(const Digest& key) {
     const Word& word = word_on(key);
-    return word.key == key && word.era == era() && now_ns() < word.until_ns;
+    return has_included(key) && word.takeovers == takeovers().count && now_ns() < word.until_ns;
+  }
+  bool has_included(const Digest& key) {
+    const Word& word = word_on(key);
+    return word.key == key && word.backup == backups_;
   }
   void add(const Digest& key) {
-    word_on(key) = {key, era(), after(DiskOrigin::kVouchedForNs)};
-    is_empty_ = false;
+    word_on(key) = {key, backups_, takeovers().count, after(DiskOrigin::kVouchedForNs)};
   }
-  void forget() {
-    if (is_empty_) return;  // a store each time would dirty the page
-    is_empty_ = true;
-    ++backups_lost_;
+  void note_backup(bool exists) {
+    if (has_backup_ == exists) return;  // a store each time would dirty the page
+    has_backup_ = exists;
+    backups_ += exists ? 1 : 0;
   }
 
  private:
   struct Word {
     Digest key{};
-    uint64_t era = 0;
+    uint64_t backup = 0;
+    uint64_t takeovers = 0;
     int64_t until_ns = 0;
   };
 
-  uint64_t era() const { return backups_lost_ + takeovers().count; }
   Word& word_on(const Digest& key) { return words_[(key[0] | key[1] << 8) % words_.size()]; }
 
   std::array<Word, 1024> words_{};
-  uint64_t backups_lost_ = 0;
-  bool is_empty_ = true;
+  uint64_t backups_ = 0;  // so many have come
+  bool has_backup_ = false;
 };
 
 constinit Vouched vouched;
@@ -48,11 +51,17 @@ Digest asked_key{};
 uint8_t number = 0;
 bool is_open = false;
 
-bool is_answered() { return backups_answer().is_given && backups_answer().number == number; }
+bool is_answered() {
+  return exists() && backups_answer().is_given && backups_answer().number == number;
+}
 
 }  // namespace
 
 bool exists() { return backups_answer().has_backup; }
+
+bool cannot_be_asked() { return !exists() && backups_answer().is_given; }
+
+bool has_had(const DiskOrigin& origin) { return vouched.has_included(origin.key()); }
 
 std::optional<bool> has(const DiskOrigin& origin, bool is_last_chance) {
   if (vouched.includes(origin.key())) return true;
@@ -75,7 +84,7 @@ std::optional<bool> has(const DiskOrigin& origin, bool is_last_chance) {
 }
 
 void take_answer() {
-  if (!exists()) vouched.forget();
+  vouched.note_backup(exists());
   if (asker != nullptr && (is_answered() || !exists())) wake_thread(*asker, Woken::kByEvent);
 }
 

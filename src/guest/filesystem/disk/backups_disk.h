@@ -6,6 +6,10 @@
 namespace abreast::guest::backups_disk {
 
 bool exists();
+// There is no backup to ask, and yet another machine may come to go on from this state.
+bool cannot_be_asked();
+// Whether the latest backup has said that it has the file, however long ago.
+bool has_had(const DiskOrigin& origin);
 
 // Gives nothing if no answer comes soon. Others may run meanwhile, and the image may be replaced.
 // A backup that has the file keeps it open from then on.

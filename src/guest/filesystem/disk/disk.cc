@@ -4,10 +4,12 @@
 #include <utility>
 
 #include "guest/core/identity.h"
+#include "guest/core/immortal.h"
 #include "guest/core/machine.h"
 #include "guest/core/memory_use.h"
 #include "guest/core/refusals.h"
 #include "guest/core/setbacks.h"
+#include "guest/core/timer.h"
 #include "guest/filesystem/disk/backups_disk.h"
 #include "guest/filesystem/disk/rescue.h"
 #include "guest/threads/inner_waits.h"
@@ -25,21 +27,24 @@ constexpr int64_t kBytesTaggedOfLarger = 4 << 20;
 // Sees to it that the backup could read a file before the server can: the backup has its own copy
 // open, or the image has a spare one, or the backup has left. A takeover until then finds the
 // server still in its `open`, which gives it what that machine has.
+// Without a backup it is the same for whichever machine goes on from a keeper's commits.
 class Safekeeping {
  public:
   static bool is_needed(int64_t size) {
-    return backups_disk::exists() && !rescue::comes_by_next_cut(size);
+    return (backups_disk::exists() || backups_disk::cannot_be_asked()) &&
+           !rescue::comes_by_next_cut(size);
   }
 
   // Says for how many bytes it has worked, which is 0 in the end.
   int64_t step(Node& file) {
     const DiskOrigin& origin = file.origin();
-    if (!backups_disk::exists() || file.has_whole_copy() || !origin.is_open_here()) return 0;
+    if (file.has_whole_copy() || !origin.is_open_here()) return 0;
     if (last_chance_at_ns_ == 0) last_chance_at_ns_ = after(kDeploymentTakesNs);
     // Each rewriting drops the copy, and its writer may never rest.
     copy_has_failed_ |= has_copied_ && !file.has_begun_copy() && now_ns() >= last_chance_at_ns_;
     const bool has_room =
         !copy_has_failed_ && (file.has_begun_copy() || rescue::has_room_for(file.size()));
+    if (!backups_disk::exists()) return copies_unasked(file, has_room) ? copy(file) : 0;
     // Small files may differ by design, as /etc/hosts does, and are not worth a question.
     if (has_room && (backup_lacks_it_ || rescue::is_cheap(file.size()))) return copy(file);
     // Sooner than cost the backup, the copy takes memory that the server has left.
@@ -64,6 +69,14 @@ class Safekeeping {
   static constexpr int64_t kLeavingTakesNs = kSecond;
   static constexpr int64_t kLookAgainAfterNs = 20 * kMillisecond;
 
+  // Most files are on every machine, so no sound service may be stopped for long, or be refused:
+  // journal/a-lone-primary-copies-what-it-opens.md.
+  bool copies_unasked(Node& file, bool has_room) const {
+    if (!backups_disk::cannot_be_asked() || backups_disk::has_had(file.origin())) return false;
+    return has_room || (!copy_has_failed_ && rescue::would_have_room_alone(file.size()) &&
+                        has_memory_for(Contents::spare_bytes() + file.size()));
+  }
+
   int64_t copy(Node& file) {
     has_copied_ = true;
     long copied = file.has_begun_copy() ? 0 : file.begin_copy(Node::Copy::kSpare);
@@ -78,6 +91,38 @@ class Safekeeping {
   bool copy_has_failed_ = false;
   bool has_failed_ = false;
 };
+
+// Holds the latest files that had to be copied unasked open for a while, and so their copies. Or a
+// server that opens a file for each request would wait each time.
+class LateCloser final : public Timer {
+ public:
+  void keep(Node& file) {
+    if (std::ranges::count(files_, &file, &HeldNode::get) != 0) return;
+    HeldNode& place = files_[count_++ % files_.size()];
+    close(place);
+    place.reset(&file.hold());
+    file.origin().count_open(1);
+    if (!is_linked()) set(after(kKeptForNs));
+  }
+
+ private:
+  static constexpr int64_t kKeptForNs = 10 * kSecond;
+
+  static void close(HeldNode& file) {
+    if (file != nullptr && file->is_on_disk()) {
+      file->origin().count_open(-1);
+      if (!file->origin().open_link.is_linked()) file->drop_copy();
+    }
+    file.reset();
+  }
+  bool keeps_house() const override { return true; }
+  void fire(uint64_t) override { std::ranges::for_each(files_, close); }
+
+  std::array<HeldNode, 16> files_;
+  size_t count_ = 0;
+};
+
+Immortal<LateCloser> late_closer;
 
 long hold(const Path& path, Node* known, HeldNode& node) {
   struct stat status {};
@@ -157,6 +202,11 @@ long read_ahead(const Path& path, Node* known, int64_t size, HeldNode& prepared)
     file.pausing_copiers += copies;
     copies ? call.count_written(bytes, false) : void(call.count(bytes));
     file.pausing_copiers -= copies;
+  }
+  // A server that is starting reads most files only once.
+  if (backups_disk::cannot_be_asked() && cuts().go_on && file.is_on_disk() &&
+      file.has_whole_copy() && !rescue::is_cheap(size)) {
+    late_closer->keep(file);
   }
   if (file.is_on_disk()) file.origin().count_open(-1);
   if (!safekeeping.has_failed()) return 0;

@@ -171,6 +171,10 @@ bool has_room_for(int64_t bytes) {
   return fits(bytes, is_cheap(bytes) ? kShareOfSmall : kShareOfLarge);
 }
 
+bool would_have_room_alone(int64_t bytes) {
+  return is_cheap(bytes) || std::cmp_less_equal(bytes, gauge(Limit::kFiles).limit / kShareOfLarge);
+}
+
 bool has_room_to_grow(int64_t bytes) { return fits(bytes, kShareOfGrown); }
 
 bool is_cheap(int64_t bytes) { return bytes <= kBytesSparedAtOnce; }

@@ -19,6 +19,7 @@ void watch();
 
 // These are about a spare copy of a file of that size, which is being opened.
 bool has_room_for(int64_t bytes);
+bool would_have_room_alone(int64_t bytes);
 bool is_cheap(int64_t bytes);
 bool comes_by_next_cut(int64_t bytes);
 // Whether a spare copy that has been begun may take so many bytes more.
