@@ -30,4 +30,16 @@ Clients waited 11 s, of which 8 were the new release's waits before it claims fr
 
 I had feared that a leaving backup with storage would end at once, with the only anchor, and planned to hold the offer back. But a standby waits for two whole copies with or without storage.
 
+## The runtime that comes along
+
+The state keeps the runtime of 0.2.0, whose guest ends with its server. So without storage a crash still took the files, while the status said `protected`, as [a review](a-review-of-the-limits.md#the-bugs) found.
+
+| option | |
+|---|---|
+| The script deploys while the pair is a lone one | That ends the server, and most servers then lose their connections. When to do that is the operator's choice. |
+| The fleet keeps the store | No fleet has storage. |
+| **Say that the pair is not protected, and end the upgrade with `restart --service`** | Chosen. Without storage a restart is a deploy, and the old runtime takes its order for one: it sends `SIGTERM`, and hands over its files and its store. |
+
+A lone pair has no need to come to that state, so `check` and `run` refuse to turn its storage off. They refuse only while a disk counts: where storage is off already, a refusal would cost the backup that a deploy needs.
+
 `tests/system/previous_release.py` has the tests. They need the old build, and so are not in the gate.

@@ -1,4 +1,4 @@
-abreast_library(joining SOURCES joining.cc USES replica)
+abreast_library(joining SOURCES joining.cc USES launch replica)
 abreast_test(joining_test SOURCES joining_test.cc USES joining)
 
 abreast_library(cli

@@ -196,6 +196,8 @@ bool check_joining(const config::Config& config, const std::vector<config::Confi
     if (const auto obstacle = obstacle_to_upgrade(installed, running)) throw Error(*obstacle);
     if (!running.record || config.in_fleet()) continue;
     if (const auto namesake = daemon::namesake_in(*running.record, config)) throw Error(*namesake);
+    if (config.storage.is_on() || config.is_keeper()) continue;
+    if (const auto obstacle = obstacle_to_ending_storage(running)) throw Error(*obstacle);
   }
   if (config.in_fleet() || config.is_keeper()) return !heard.empty();
   const replica::Member& primary = heard.front().witness;

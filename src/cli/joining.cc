@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "io/launch/old_runtimes/old_runtimes.h"
+
 namespace abreast::cli {
 namespace {
 
@@ -63,6 +65,15 @@ std::optional<std::string> obstacle_to_upgrade(const Installed& installed,
   if (!reason) return std::nullopt;
   return fmt::format("Abreast {} cannot join the running service, so don't restart it here: {}.",
                      installed.versions.abreast, *reason);
+}
+
+std::optional<std::string> obstacle_to_ending_storage(const replica::Testimony& running) {
+  if (!running.record || running.record->disks.empty() || !running.versions ||
+      launch::runtime_with(running.versions->interface).outlasts_server)
+    return std::nullopt;
+  return "Storage cannot be turned off yet: the server has the runtime of 0.2.0 or earlier, with "
+         "which only a disk keeps its files through a crash. Put storage.mode back, and first run "
+         "`abreast deploy`.";
 }
 
 }  // namespace abreast::cli

@@ -20,4 +20,7 @@ struct Installed {
 std::optional<std::string> obstacle_to_upgrade(const Installed& installed,
                                                const replica::Testimony& running);
 
+// Likewise for a pair's replica that has no storage, and so would end the service's.
+std::optional<std::string> obstacle_to_ending_storage(const replica::Testimony& running);
+
 }  // namespace abreast::cli

@@ -132,8 +132,9 @@ void restart_from_memory(const config::Config& config, const Options& options) {
       demand_room_for_copy(status);
       break;
     }
-    if (status.at("protected") || status.value("obstacle", nlohmann::json()) ==
-                                      replica::words_for(replica::Obstacle::kSeatAway).name)
+    const nlohmann::json obstacle = status.value("obstacle", nlohmann::json());
+    if (status.at("protected") || obstacle == words_for(replica::Obstacle::kSeatAway).name ||
+        obstacle == words_for(replica::Obstacle::kOldRuntime).name)
       break;
     if (Clock::now() >= end)
       throw Error(

@@ -9,11 +9,14 @@
 #include <fstream>
 
 #include "cli/command.h"
+#include "cli/joining.h"
 #include "daemon/loop/confinement.h"
 #include "daemon/loop/fleet_agent_loop.h"
 #include "daemon/loop/fleet_keeper_loop.h"
+#include "daemon/loop/kept_record.h"
 #include "daemon/loop/loop.h"
 #include "daemon/loop/resident_code.h"
+#include "daemon/loop/signs_of_life.h"
 #include "daemon/loop/stray_signals.h"
 #include "daemon/loop/supervisor.h"
 #include "daemon/loop/watchdog.h"
@@ -57,11 +60,27 @@ void begin_running(const config::Config& config) {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
+// By the machine's own record, so that no other start waits for anybody. If this can't tell, the
+// status does. A fleet never has storage but on its way from 0.2.0.
+void refuse_to_end_needed_storage(const config::Config& config) {
+  if (config.storage.is_on() || config.in_fleet()) return;
+  const auto last =
+      replica::decode_record(daemon::read_kept_record(daemon::kept_record_file(config)));
+  if (!last || last->disks.empty()) return;
+  for (const auto& member : {std::optional(last->primary), last->backup}) {
+    if (!member || member->name == config.machine.name) continue;
+    const auto said = daemon::ask_machine(config, member->address);
+    if (const auto obstacle = said ? obstacle_to_ending_storage(*said) : std::nullopt)
+      throw Error(*obstacle);
+  }
+}
+
 void run_replica(const config::Config& config) {
   daemon::run_copies_of_libraries();
   daemon::confine_replica(launch::find_user(config.guest.user));
   begin_running(config);
   keep_card_data_off_disks();
+  refuse_to_end_needed_storage(config);
   put_heap_in_huge_pages();
   daemon::keep_code_resident();
   const daemon::StraySignals stray_signals;

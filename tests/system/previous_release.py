@@ -12,10 +12,10 @@ from pathlib import Path
 
 from lab import arbiter, processes
 from lab.fleet import SMALL_PAIRS, loads
-from lab.layout import ROOT, built
-from lab.single_faults import wait_steady
+from lab.layout import ROOT, SERVICE_PORT, built
+from lab.single_faults import STEADY_S, wait_steady
 from lab.state import State
-from support import obliging
+from support import obliging, own_bugs
 from support.obliging import ask
 from test_deploy import PATIENT, storing
 from test_input_log import COUNTER, SELDOM, UNREAD_CODE, InputLogTest
@@ -127,6 +127,10 @@ class PreviousRelease(PreviousReleaseTest):
             self.change_storage(lab, mode="checkpoint", folder=self.tmpfs() + "/{}")
             lab.wait_for("two disks", lambda now: len(now["storage"]["disks_that_count"]) == 2)
             self.stop_and_upgrade(lab, upgrade, "seat_without_storage")
+            change_settings(lab, "a", "storage", mode="none")
+            self.assertIn("first run `abreast deploy`", self.refusal(lab))
+            change_settings(lab, "a", "storage", mode="checkpoint")
+            self.assert_succeeds(lab.deploy([], *PATIENT))
             self.assertFalse(self.change_storage(lab, mode="none")["storage"]["disks_that_count"])
             self.fail_over(lab)
         self.assertEqual(client.result["closing_echoes"], client.result["connections_opened"])
@@ -246,14 +250,21 @@ class PreviousFleet(PreviousReleaseTest):
             for machine in before["spares"] if role == "spare" else [pair[role] for pair in before["pairs"].values()]:
                 self.restart_one(lab, machine)
 
-    def assert_upgraded(self, lab):
+    def wait_upgraded(self, lab):
+        """Nothing but the old runtime then keeps a pair from being protected, on either of its machines."""
+
         def is_over(now):
-            return now["protected"] and all(each and "copies" in each for each in now["machines"].values())
+            replicas = [pair[role] for pair in now["pairs"].values() for role in ("primary", "backup")]
+            are_agents = all(each and "copies" in each for each in now["machines"].values())
+            return are_agents and all(each and now["machines"][each]["obstacle"] == "old_runtime" for each in replicas)
 
         lab.wait_for("every agent", is_over, 90)
         self.assertEqual(os.listdir(self.stores), [])
-        wait_steady(lab, 30)
-        before = lab.status()
+        time.sleep(STEADY_S)
+        return lab.wait_for("steady pairs", is_over, 30)
+
+    def assert_upgraded(self, lab):
+        before = self.wait_upgraded(lab)
         for pair in before["pairs"].values():
             self.assertEqual((len(pair["seats"]), pair["storage"]["disks_that_count"]), (2, []))
         lab.fault("kill " + ",".join(pair["primary"] for pair in before["pairs"].values()))
@@ -269,6 +280,31 @@ class PreviousFleet(PreviousReleaseTest):
             self.assert_upgraded(lab)
         for client in clients.values():
             self.assertEqual(client.result["closing_echoes"], client.result["connections_opened"])
+
+    def test_a_restart_takes_the_new_runtime_and_from_then_on_a_crash_costs_no_file(self):
+        def connect():
+            with lab.inside("clients"):
+                return self.enterContext(socket.create_connection((lab.state().services["pair1"], SERVICE_PORT), 30))
+
+        def restart():
+            words = [built("abreast"), "restart", "--yes", "--service", "pair1"]
+            self.assert_succeeds(lab.run_on(lab.status()["primary"], words))
+
+        lab = self.start_fleet(pairs=1, spares=1, guest=own_bugs.keeping_books())
+        self.assertEqual(ask(connect(), "pay()"), (1, 1))
+        self.install_script(lab)
+        self.boot(lab, "k")
+        self.restart_in_turn(lab, "spare", "backup", "primary")
+        self.assertIn("`abreast restart --service NAME`", self.wait_upgraded(lab)["note"])
+        self.assertEqual(ask(connect(), "pay()"), (2, 2))
+        restart()
+        self.assertEqual(ask(connect(), "pay()"), (3, 3))
+        self.fail_over(lab)
+        wait_steady(lab, 30)
+        connect().sendall(b"os.abort()")
+        own_bugs.wait_until_ended(lab)
+        restart()
+        self.assertEqual(ask(connect(), "pay()"), (4, 4))
 
     def test_a_machine_dies_half_way_and_a_spare_takes_its_part_with_the_units_privileges(self):
         lab = self.start_fleet(pairs=1, spares=1)

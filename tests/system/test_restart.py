@@ -323,6 +323,23 @@ class WithTheDefaultStorage(RestartTest):
         own_bugs.restart(lab, "--drop-store")
         self.assertEqual(next_number(), 1)
 
+    def test_with_an_earlier_runtime_storage_cannot_be_turned_off(self):
+        lab = self.start(obliging.COMMAND, plant="old_runtime")
+        change_settings(lab, "b", "storage", mode="none")
+        self.assertIn("Storage cannot be turned off", lab.abreast("b", "check").stderr)
+        lab.kill("backup")
+        lab.fault("restart")
+        lab.wait_for("a refusal", lambda _: "Storage cannot be turned off" in lab.log("b"))
+        self.assertEqual(lab.status()["storage"]["disks_that_count"][0], "a")
+
+    def test_where_it_is_off_such_a_service_is_not_protected_and_can_be_restarted(self):
+        lab = self.start(own_bugs.keeping_books(), plant="old_runtime", storage="none", unprotected=True)
+        status = lab.wait_for("the obstacle", lambda now: now.get("obstacle") == "old_runtime", 30)
+        self.assertIn("its crash would lose its files", status["note"])
+        self.assertFalse(status["protected"])
+        self.assertEqual(ask(self.connect(lab), "pay()"), (1, 1))
+        own_bugs.assert_restart_keeps(self, lab, 1)
+
     def test_an_earlier_runtime_drops_the_store_only_if_told_to(self):
         lab = self.start(own_bugs.keeping_books(), plant="old_runtime")
         client = self.connect(lab, timeout_s=30)

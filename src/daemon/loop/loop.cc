@@ -345,13 +345,22 @@ Answer Loop::give_signal(const admin::SignalOrder& signal) {
   return [outcome] { return fmt::format(R"({{"outcome": "{}"}})", outcome); };
 }
 
+// Null unless the server's runtime is too old for this machine, or for a service without storage.
+const char* Loop::flaw_of_runtime(const replica::Status& status) {
+  const launch::Runtime& runtime = environment_.guest().runtime();
+  if (!dirty::can_track(runtime, config_.checkpoint.tracking))
+    return words_for(replica::Obstacle::kOldRuntime).sentence;
+  if (runtime.outlasts_server || !status.record || !status.record->disks.empty()) return nullptr;
+  return "The server still has the runtime of 0.2.0 or earlier, and no storage, so its crash would "
+         "lose its files. Run `abreast deploy`, or in a fleet `abreast restart --service NAME`.";
+}
+
 Answer Loop::describe(bool with_histograms) {
   replica::Status status = node_.status();
-  if (status.is_protected &&
-      !dirty::can_track(environment_.guest().runtime(), config_.checkpoint.tracking)) {
+  if (const char* flaw = status.is_protected ? flaw_of_runtime(status) : nullptr) {
     status.is_protected = false;
     status.obstacle = replica::Obstacle::kOldRuntime;
-    status.note = words_for(status.obstacle).sentence;
+    status.note = flaw;
   }
   if (guest_awaits_memory_) status.note = kGuestAwaitsMemory;
   if (lacks_room_for_shadow_) status.note = kNoRoomForShadow;

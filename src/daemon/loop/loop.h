@@ -57,6 +57,7 @@ class Loop {
   void set_limit(const admin::LimitChange& change);
   Answer give_signal(const admin::SignalOrder& signal);
   Answer describe(bool with_histograms);
+  const char* flaw_of_runtime(const replica::Status& status);
 
   const config::Config& config_;
   RealEnvironment environment_;

@@ -20,6 +20,8 @@ struct Runtime {
   bool heeds_conditions_of_writes = true;
   // Otherwise a guest that was loaded from a disk hands over its files, but not systemd's store.
   bool keeps_store_in_restart = true;
+  // Otherwise the guest ends with its server, and only a disk then has the files.
+  bool outlasts_server = true;
 };
 
 std::span<const Runtime> old_runtimes();

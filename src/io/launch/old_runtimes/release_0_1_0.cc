@@ -42,7 +42,8 @@ Runtime runtime_of_0_1_0() {
           .adapt_record = adapt,
           .can_unmap = false,
           .heeds_conditions_of_writes = false,
-          .keeps_store_in_restart = false};
+          .keeps_store_in_restart = false,
+          .outlasts_server = false};
 }
 
 }  // namespace abreast::launch

@@ -22,7 +22,8 @@ Runtime runtime_of_0_2_0() {
   return {.interface = "42e170930c9c85f538d5d3a6858f8b44fb8cc5321271583ad757923a244b2aa6",
           .adapt_record = keep_from_log,
           .heeds_conditions_of_writes = false,
-          .keeps_store_in_restart = false};
+          .keeps_store_in_restart = false,
+          .outlasts_server = false};
 }
 
 }  // namespace abreast::launch
