@@ -51,6 +51,21 @@ TEST_F(RealClient, IsToldOfAWindowThatReopenedJustBeforeALongOutage) {  // bug 6
   EXPECT_GT(packets.back().segment.window, 60000);
 }
 
+TEST_F(RealClient, IsToldAgainIfThatRepeatMayNotHaveLeftButNotForEver) {  // bug 681
+  Client uploader(guest, 2);
+  uploader.connect();
+  uploader.send(std::string(60000, 'x'));
+  guest.run();
+  guest.skip(10s);
+  guest.run(kFailure);
+  guest.wait(5s);
+  const auto packets = guest.run(kFailure).packets;
+  ASSERT_THAT(packets, testing::Not(IsEmpty()));
+  EXPECT_FALSE(packets.back().quiet());
+  guest.wait(3min);
+  EXPECT_THAT(guest.run(kFailure).packets, IsEmpty());
+}
+
 TEST_F(RealClient, IsNotResetByWhatANatAnswersToAQuestion) {
   EXPECT_THAT(closed_by_reset(client, -2), IsEmpty());
   client.send("stream\n", wire::kAck | wire::kFin);

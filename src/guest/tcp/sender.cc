@@ -16,6 +16,8 @@ constexpr uint64_t kMostHalfOpenToResend = 4096;
 // To send to more connections than this may take a tight network most of a second.
 constexpr size_t kMostResentInAnyOrder = 4096;
 constexpr int64_t kFailureLastsNs = 2 * kSecond;
+// By then a client at a shut window has asked for itself.
+constexpr int64_t kLongestProbeGapNs = 120 * kSecond;
 constexpr size_t kWaitClasses = 10;
 constexpr int64_t kWaitClassNs = 100 * kMillisecond;
 
@@ -84,10 +86,14 @@ void Sender::flush() {
 
 void Sender::note_reopened_window() { reminder_.set(after(kFailureLastsNs)); }
 
-void Sender::resend_everything(Stack& stack, bool reports_idle, int64_t outage_began_ns) {
+// The host may hold a resend's output for long, and then drop it and ask again, as when a backup
+// joins a primary whose first commit is still on its way. No client answers a bare ACK that it has
+// no use for, so nothing shows whether one has left.
+void Sender::resend_everything(Stack& stack, bool reports_idle, int64_t last_batch_ns) {
   resent_at_ns_ = now_ns();
+  if (!repeats_in_doubt_.is_linked()) outage_began_ns_ = last_batch_ns;
   auto awaited = [&](const Connection& connection) {
-    return connection.outstanding() > 0 || owes_ack(connection, outage_began_ns);
+    return connection.outstanding() > 0 || owes_ack(connection, outage_began_ns_);
   };
   const bool is_flooded = gauge(Limit::kHalfOpen).used > kMostHalfOpenToResend;
   auto answer = [&](Connection& connection) {
@@ -95,8 +101,10 @@ void Sender::resend_everything(Stack& stack, bool reports_idle, int64_t outage_b
     stack.output.send_empty_segment(connection, EmptySegment::kQuietAck);
     if (is_flooded && connection.block.is_syn_received()) return;
     if (connection.outstanding() > 0) resend(connection);
-    if (owes_ack(connection, outage_began_ns))
-      stack.output.send_empty_segment(connection, EmptySegment::kAck);
+    if (!owes_ack(connection, outage_began_ns_)) return;
+    stack.output.send_empty_segment(connection, EmptySegment::kAck);
+    if (!wire::is_dialled(connection.incarnation()))
+      repeats_in_doubt_.set(after(kLongestProbeGapNs));
   };
   std::array<size_t, kWaitClasses> counts{};
   stack.table.for_each([&](const Connection& connection) {

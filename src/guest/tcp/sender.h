@@ -14,8 +14,8 @@ class Sender {
   }
   void flush();
 
-  // See wire::Batch::kResend. `outage_began_ns` is the stamp of the batch before.
-  void resend_everything(Stack& stack, bool reports_idle, int64_t outage_began_ns);
+  // See wire::Batch::kResend. `last_batch_ns` is the stamp of the batch before.
+  void resend_everything(Stack& stack, bool reports_idle, int64_t last_batch_ns);
   // When that was last done, which is when the last failure ended.
   int64_t last_resend_ns() const { return resent_at_ns_; }
   // Asks for a batch once the client has surely been told. Otherwise an idle guest would take all
@@ -29,6 +29,8 @@ class Sender {
   };
 
   Reminder reminder_;
+  Reminder repeats_in_doubt_;  // while it is set, the outage counts as going on
+  int64_t outage_began_ns_ = 0;
   List<Connection, &Connection::flush_link> changed_;
   int64_t resent_at_ns_ = 0;
 };
