@@ -9,4 +9,7 @@ Found by: outside testing.
 **Fix.** The age is taken at the last batch before the failure.
 That alone broke `ThatIsIdleIsSentNothingWhateverFailsAndHoweverLongItWaits`: an idle guest has no batches, so its last ACK stayed young for ever. The guest now asks for one batch 2 s after a window has reopened.
 
-**Test.** `IsToldOfAWindowThatReopenedJustBeforeALongOutage` in [real_clients_test.cc](../tests/guest/real_clients_test.cc).
+**It came back with keepers,** in 14, 16 and 28 of 800 uploads. By reading: a recovered primary's repeats now wait for a keeper, and a joiner's first cut drops what waits and asks for another resend. That one took the age at the batch before it, which was after the outage.
+So once such an ACK has been repeated, the outage now counts as going on for two minutes, by when the client has probed. To renew the ACK's 2 s would not do, since a large image keeps it waiting for longer.
+
+**Test.** `IsToldOfAWindowThatReopenedJustBeforeALongOutage` and `IsToldAgainIfThatRepeatMayNotHaveLeftButNotForEver` in [real_clients_test.cc](../tests/guest/real_clients_test.cc).

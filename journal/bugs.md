@@ -237,7 +237,7 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 318 | [A joiner took its own primary's record for a rival's](bug-318-a-joiner-took-its-own-primarys-record-for-a-rivals.md) | fixed |
 | 326 | [A replay took back some window](bug-326-a-replay-took-back-some-window.md) | **open**, wholly or in part |
 | 319 | [A crowded disk misses the promised times](bug-319-a-crowded-disk-misses-the-promised-times.md) | **open**, wholly or in part |
-| 346 | [A replay reads another time in the kernel's page](bug-346-a-replay-reads-another-time-in-the-kernels-page.md) | **open**, wholly or in part |
+| 346 | [A replay reads another time in the kernel's page](bug-346-a-replay-reads-another-time-in-the-kernels-page.md) | fixed |
 | 410 | [A standby stops just after its primary has died](bug-410-a-standby-stops-just-after-its-primary-has-died.md) | fixed, by [keepers](two-seats-hold-each-answer.md) |
 | 411 | [A joiner undid a signal that had been confirmed](bug-411-a-joiner-undid-a-confirmed-signal.md) | fixed |
 | 412 | [A full network is taken for something else](bug-412-a-full-network-is-taken-for-something-else.md) | **open**, wholly or in part |
