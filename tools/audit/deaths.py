@@ -53,6 +53,7 @@ def sicken_and_kill(folder: str, fault: str, before: Status, verdict: Verdict, s
         time.sleep(random.uniform(0, LONGEST_SICKNESS_S))
         alone = _released_alone(folder, before)
         spans.strikes.append(time.time())
+    killed_at = time.time()
     output_of(lab("fault", folder, "kill", victim))
     time.sleep(DEAD_FOR_S)
     for name, released in (alone | _released_alone(folder, before)).items():
@@ -61,7 +62,7 @@ def sicken_and_kill(folder: str, fault: str, before: Status, verdict: Verdict, s
     for undoing in ("resume", "heal", "restart"):
         output_of(lab("fault", folder, undoing))
     verdict.count("deaths")
-    return f"{victim} died.\n"
+    return f"{killed_at:.3f} * {victim} died\n{time.time():.3f} * all is back\n"
 
 
 def judge_kills(timeline: str, spans: Spans, most_stall_ms: float, verdict: Verdict) -> None:

@@ -46,6 +46,11 @@ def status_of(folder):
     return json.loads(output_of(lab("status", folder)))
 
 
+def notes_of(status: dict) -> str:
+    answers = status["machines"] | status["keepers"]
+    return " ".join(f"{name}: {its['note']}" for name, its in answers.items() if its and its.get("note"))
+
+
 def becomes_steady(folder, within_s=PROTECTED_WITHIN_S, steady_s=STEADY_S):
     """Waits until another fault would be the only one, and gives the status then."""
     deadline = time.time() + within_s

@@ -18,7 +18,7 @@ from audit import BUILD, PORT, ROOT, capture, cards, chain
 from audit.deaths import UNTIL_DEATH, judge_kills, sicken_and_kill
 from audit.faults import MIDWAY, OUTAGE, PROTECTED_WITHIN_S, SWITCHOVER, TWO_KILLS, Spans
 from audit.faults import await_warm_spare, becomes_steady, check_who_went, lab, output_of
-from audit.faults import second_chance, status_of, strike, switch_over
+from audit.faults import notes_of, second_chance, status_of, strike, switch_over
 from audit.power_cuts import GIVES_UP_AFTER_S, POWER_CUT, PowerCut
 from audit.recorder import PATIENCE_S
 from audit.stalls import MOST_STALL_S, Stalls
@@ -132,6 +132,8 @@ def inflict(folder, faults, verdict, spans, trial):
         for done, fault in enumerate([*faults, None]):
             wire_s = trial.image_crosses_in_s if undone == TWO_KILLS else 0
             before = becomes_steady(folder, PROTECTED_WITHIN_S + wire_s)
+            outcome = "steady" if before else f"unprotected: {notes_of(status_of(folder))}"
+            print(f"{time.time():.3f} * {outcome}", file=log)
             verdict.check("P6", before, f"unprotected after {undone}")
             if earlier and before and not undone.startswith(POWER_CUT) and not undone.endswith(UNTIL_DEATH):
                 check_who_went(undone, earlier, before, verdict)
