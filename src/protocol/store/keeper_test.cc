@@ -522,6 +522,41 @@ TEST_P(KeeperTest, WhatIsDiscardedStaysSoAndWhatIsLaterIsNotDiscarded) {
   EXPECT_FALSE(k->keeping->keeper_status().is_damaged);
 }
 
+TEST_P(KeeperTest, NoPowerCutInASessionABaseOrADiscardCostsTheSeatOrACommit) {
+  constexpr int kFatesOfUnsyncedChanges = 4;
+  Position confirmed;
+  size_t cuts = 0;
+  k.promise_disk.before_change = k.log_disk.before_change = [&] {
+    for (int fate = 0; fate < kFatesOfUnsyncedChanges && !HasFailure(); ++fate, ++cuts) {
+      std::array<MemoryDisk, 2> left{k.promise_disk, k.log_disk};
+      for (MemoryDisk& disk : left) {
+        disk.before_change = [] {};
+        disk.lose_power([&](uint64_t bound) { return random() % bound; });
+      }
+      Keeper next({.promise_disk = left[0], .log_disk = left[1], .tuning = kTuning});
+      next.step(now);
+      ASSERT_FALSE(next.status().is_damaged) << next.status().trouble;
+      ASSERT_TRUE(next.status().promise);
+      ASSERT_GE(next.status().holding.last(), confirmed);
+    }
+  };
+  pair_up();
+  for (int round = 0; round < 2; ++round) {
+    go_on_alone(a, k);
+    for (int count = 0; count < 5; ++count) confirmed = keep(a);
+    a->keeping->stop_keeping();
+    go_on_alone(a, k);
+    confirmed = grow_whole(a);
+    for (int count = 0; count < 40; ++count) confirmed = keep(a);
+    a->keeping->stop_keeping();
+    run_for(10ms);
+    confirmed = {};
+    k->keeping->discard_held(holding_of(k).last());
+    ASSERT_TRUE(run_until([&] { return holding_of(k).is_empty(); }));
+  }
+  EXPECT_GT(cuts, 500);
+}
+
 TEST_P(KeeperTest, APromiseOfAnotherLineageRemovesTheLog) {
   pair_up();
   go_on_alone(a, k);

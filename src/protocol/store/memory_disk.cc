@@ -43,6 +43,7 @@ std::vector<std::string> MemoryDisk::list() {
 }
 
 void MemoryDisk::create(const std::string& name, Bytes contents) {
+  before_change();
   ++syncs;
   require_room(contents.size());
   files[name] = {{contents.begin(), contents.end()}, contents.size()};
@@ -56,11 +57,13 @@ void MemoryDisk::create(const std::string& name, Bytes contents) {
 }
 
 void MemoryDisk::append(const std::string& name, Bytes bytes) {
+  before_change();
   require_room(bytes.size());
   abreast::append(find(name).bytes, bytes);
 }
 
 void MemoryDisk::sync(const std::string& name) {
+  before_change();
   ++syncs;
   if (fails) throw Error("Cannot sync: Input/output error.");
   File& file = find(name);
@@ -68,6 +71,7 @@ void MemoryDisk::sync(const std::string& name) {
 }
 
 void MemoryDisk::remove(const std::string& name) {
+  before_change();
   if (is_volatile) files.erase(name);
   if (!files.contains(name)) return;
   if (blank_bytes() + size(name) <= most_blank_bytes_) blanks_.push_back(files[name].bytes);

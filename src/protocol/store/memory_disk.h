@@ -38,6 +38,7 @@ class MemoryDisk final : public Disk {
   bool is_volatile = false;  // it is a process's memory, so a file that is removed is gone at once
   uint64_t syncs = 0;        // so far, with those of create()
   bool fails = false;        // every write and sync
+  std::function<void()> before_change = [] {};  // and before each sync
 
  private:
   File& find(const std::string& name);
