@@ -16,17 +16,21 @@ void Host::revert() {
   world_.oracle->holders().before_loss(*this);
   process_->reverted_life = word->own.life;
   process_->is_reverted = true;
+  keeping_.revert();
   reset_link();
 }
 
 void Host::send_to_seat(const std::string& address, Bytes message) {
   world_.require(message.size() <= replica::kLongestSeatMessage, "contract: a word is too long");
+  world_.require(process_->reverted_life != 0 || !kept_status().forked_in,
+                 "P3: a keeper says that {} has gone back, and it has not", name());
   watch_oath();
   last_word_.assign(message.begin(), message.end());
   if (process_->reverted_life != 0) {
     replica::Word word = last_word().value();
     const bool has_found_out = word.own.life != process_->reverted_life;
     if (!has_found_out) word.own.round += kForgottenRounds;
+    if (has_found_out) keeping_.note_found_out();
     // A recovery's swap may have made it the primary meanwhile.
     const bool has_place = process_->is_replica || is(world_.oracle->record().primary);
     process_->is_reverted = !has_found_out || (process_->is_reverted && has_place);

@@ -96,6 +96,9 @@ void Keeping::start() {
   busy_until_ = {};
   answers_.clear();
   described_.reset();
+  is_reverted_ = false;
+  confirmed_ = {};
+  has_proof_in_.reset();
   keeper_alarm_.ring_by(world_.now());
   sender_alarm_.ring_by(world_.now());
 }
@@ -119,6 +122,29 @@ void Keeping::note_image(const GuestMemory& image) {
                        std::make_shared<GuestMemory>(image));
   if (world_.scenario.settings.stores)
     host_.disk().note_image(recent_.back().first, recent_.back().second);
+}
+
+void Keeping::revert() {
+  is_reverted_ = true;
+  const store::Position kept = real().kept_status().kept;
+  if (kept == store::Position{} || !kept.leads_to(keeper_->keeping().confirmed_)) return;
+  keeper_->keeping().has_proof_in_ = kept;
+  world_.count("reverted machines whose keeper had proof of that");
+}
+
+void Keeping::forget_commits(Buffer& message) const {
+  Reader reader(message);
+  store::KeeperHeader header = reader.take<store::KeeperHeader>().value();
+  if (header.session == session_) ++header.digest;
+  copy_bytes(bytes_of(header), message.data());
+  if (header.kind != store::KeeperHeader::Kind::kBegin) return;
+  reader.take<store::Beginning>();
+  store::take_holding(reader);
+  reader.take<store::Position>();
+  while (std::optional commit = reader.take<store::SentCommits::Commit>()) {
+    ++commit->digest;
+    copy_bytes(bytes_of(*commit), &message[message.size() - reader.rest().size() - sizeof *commit]);
+  }
 }
 
 void Keeping::step_keeper() {
@@ -183,7 +209,17 @@ void Keeping::step_sender() {
 void Keeping::send(const std::string& address, Buffer bytes) {
   if (!is_running_) return;
   if (is_in_keepers_step_) return answers_.push_back({address, std::move(bytes)});
+  using Kind = store::KeeperHeader::Kind;
+  if (is_reverted_) forget_commits(bytes);
+  Reader reader(bytes);
+  const auto header = reader.take<store::KeeperHeader>().value();
+  if (header.kind == Kind::kProgress)
+    confirmed_ = std::max(confirmed_, reader.take<store::Progress>().value().kept);
   Host& other = *world_.hosts.at(address.at(0) - 'a');
+  if (header.kind == Kind::kBegin && !is_reverted_) {
+    keeper_ = &other;
+    session_ = header.session;
+  }
   const size_t from = host_.index();
   const size_t to = other.index();
   if (!other.running() || world_.link_cuts[from][to] > 0) return;
@@ -199,18 +235,19 @@ void Keeping::send(const std::string& address, Buffer bytes) {
   last_due_.at(to) = due;
   world_.digest(bytes.size());
 
-  Reader reader(bytes);
-  const auto header = reader.take<store::KeeperHeader>().value();
-  const auto commit = header.kind == store::KeeperHeader::Kind::kCommit
-                          ? reader.take<store::CommitNote>()
-                          : std::nullopt;
+  const auto commit =
+      header.kind == Kind::kCommit ? reader.take<store::CommitNote>() : std::nullopt;
   std::optional<std::pair<store::Position, Image>> sent;
   for (const auto& each : recent_) {
     if (commit && each.first == commit->mark.position) sent = each;
   }
-  auto arrive = [&other, name = host_.name(), bytes = std::move(bytes), term = header.term, sent] {
+  auto arrive = [&other, name = host_.name(), bytes = std::move(bytes), term = header.term, sent,
+                 is_reverted = is_reverted_] {
     KeptFiles& kept = other.disk().kept();
-    const bool is_fenced = term.lineage == kept.promised.lineage && outranks(kept.promised, term);
+    const std::optional<store::Position>& proof = other.keeping().has_proof_in_;
+    const bool is_fenced =
+        (term.lineage == kept.promised.lineage && outranks(kept.promised, term)) ||
+        (is_reverted && proof && proof->leads_to({term.restoration, term.epoch, UINT64_MAX}));
     if (sent && !is_fenced) kept.sent[sent->first] = sent->second;
     other.keeping().real().deliver(name, bytes);
   };

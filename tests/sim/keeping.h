@@ -23,6 +23,10 @@ class Keeping {
   // That of the checkpoint which was last described.
   void note_image(const GuestMemory& image);
 
+  // Its keepers seem to have had other commits than it remembers, until it has found out.
+  void revert();
+  void note_found_out() { is_reverted_ = false; }
+
   // What a loss of power would leave, or without storage what the process has.
   const store::Holding& holding() const { return files().holding; }
   const std::shared_ptr<const GuestMemory>& image() const { return files().image; }
@@ -49,6 +53,7 @@ class Keeping {
   void step_sender();
   void take_truth();
   void send(const std::string& address, Buffer bytes);
+  void forget_commits(Buffer& message) const;
   void audit() const;
   std::vector<store::Position> way_back() const;
   static bool has_base(const store::Holding& tail, const Disk::Contents& disk, uint64_t lineage,
@@ -68,6 +73,12 @@ class Keeping {
   bool is_in_keepers_step_ = false;
   std::vector<Outgoing> answers_;  // of that step, which leave once it has taken its time
   std::array<Time, kMaxMachines> last_due_{};
+  bool is_reverted_ = false;
+  Host* keeper_ = nullptr;  // of the last session that it began before that
+  uint64_t session_ = 0;
+  store::Position confirmed_;  // by this process, as a keeper
+  // Likewise: it must take nothing more of that epoch's from a machine that has been reverted.
+  std::optional<store::Position> has_proof_in_;
   std::optional<store::Position> described_;
   std::deque<std::pair<store::Position, Image>> recent_;  // of its own checkpoints
   mutable std::optional<Search> last_search_;

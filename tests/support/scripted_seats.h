@@ -15,11 +15,13 @@ class ScriptedSeat : public ScriptedEnvironment {
 
   void write_promise(const store::Promise& promise) override;
   const store::KeeperStatus& keeper_status() override { return disk; }
+  store::KeptStatus kept_status() override { return {.forked_in = forked_in}; }
   void sync();
   const replica::Stance& stance() const { return seats.own_word().stance; }
 
   store::KeeperStatus disk;
   std::optional<store::Promise> unsynced;
+  std::optional<store::Term> forked_in;
   replica::Standing standing;
   const replica::Settings settings;
   replica::Seats seats;

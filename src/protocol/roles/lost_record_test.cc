@@ -251,7 +251,8 @@ TEST_P(LostRecordTest, StaleReplicaIsRevivedOnlyOnAnOperatorsWord) {
 class RevertedMachineTest : public testing::Test {  // bug 29
  protected:
   // Clients are told more after the snapshot, which is taken once `prepare` has run.
-  void revert(char name, const std::function<void(support::ScriptedPair&)>& prepare = {}) {
+  void revert(std::string_view names,
+              const std::function<void(support::ScriptedPair&)>& prepare = {}) {
     for (support::ScriptedPair* each : {&past_, &pair}) {
       ASSERT_TRUE(each->run_until_protected());
       client = &each->connect();
@@ -260,7 +261,7 @@ class RevertedMachineTest : public testing::Test {  // bug 29
     }
     ASSERT_EQ(pair.ask(*client, "late"), "late");
     pair.run(3s);
-    pair.revert(name, past_);
+    for (const char name : names) pair.revert(name, past_);
   }
   // An old state would answer a new client as well as any.
   std::string who_answers() {
@@ -276,7 +277,7 @@ class RevertedMachineTest : public testing::Test {  // bug 29
 };
 
 TEST_F(RevertedMachineTest, PrimaryIsReplacedByItsBackup) {
-  revert('A');
+  revert("A");
   pair.run(1s);
   EXPECT_EQ(pair.ask(*client, "?"), "B");
   ASSERT_EQ(pair.machine('A').status().role, "backup");
@@ -286,21 +287,30 @@ TEST_F(RevertedMachineTest, PrimaryIsReplacedByItsBackup) {
 }
 
 TEST_F(RevertedMachineTest, PrimaryDoesNotGoOnThoughItsBackupHasDied) {
-  revert('A');
+  revert("A");
   pair.kill('B');
   EXPECT_EQ(who_answers(), "");
   EXPECT_EQ(who_answers(), "");
 }
 
 TEST_F(RevertedMachineTest, NorDoesABackupThoughItsPrimaryHas) {
-  revert('B');
+  revert("B");
   pair.kill('A');
   EXPECT_EQ(who_answers(), "");
   EXPECT_EQ(who_answers(), "");
 }
 
+TEST_F(RevertedMachineTest, BothReplicasFallSilentAtTheThirdSeatsNextWord) {
+  revert("AB");
+  pair.run(2 * kWordEvery);
+  for (const char name : {'A', 'B'})
+    EXPECT_THAT(pair.machine(name).status().note, HasSubstr("has been put back")) << name;
+  EXPECT_EQ(who_answers(), "");
+  EXPECT_EQ(who_answers(), "");
+}
+
 TEST_F(RevertedMachineTest, LonePrimaryGivesNoAnswerAtAll) {
-  revert('A', [](support::ScriptedPair& each) {
+  revert("A", [](support::ScriptedPair& each) {
     each.kill('B');
     each.run(1s);
   });

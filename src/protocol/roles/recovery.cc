@@ -108,7 +108,7 @@ void Recovery::stand(Standing& standing) const {
                            clocks_.awake < opened_at_ + kDiskAnswersWithin;
   standing.is_undecided = is_looking_at_disk() || awaits_seat;
   standing.has_given_up_disk = replica_.settings.stores && !found_ && !is_looking_at_disk();
-  if (has_checkpoint()) standing.log = logs_end();
+  if (has_checkpoint()) standing.log = log_may_be_forked() ? seats_.sure_through() : logs_end();
   standing.offer = offer();
 }
 
@@ -172,6 +172,13 @@ store::Position Recovery::logs_end() const {
   return end;
 }
 
+// A replica that is put back with its memory makes commits until it finds out. They have the
+// positions of others, which clients may have been told of.
+bool Recovery::log_may_be_forked() const {
+  const store::Position& sure = seats_.sure_through();
+  return has_checkpoint() && sure.leads_to(logs_end()) && sure != logs_end();
+}
+
 // This machine too.
 std::vector<const Word*> Recovery::keepers() const {
   const Table table = seats_.table();
@@ -190,10 +197,14 @@ std::optional<store::LoadPlan> Recovery::plan_for(const Word& keeper) const {
   using Base = store::LoadPlan::Base;
   const store::Holding& holding = keeper.stock.tail;
   if (holding.is_whole) return {{Base::kKeeper, keeper.address, std::nullopt, holding}};
-  if (replica_.guest && replica_.environment.shadow_fits(holding))
-    return {{Base::kOwnShadow, "", keeper.address, holding}};
-  if (has_checkpoint() && found_->mark.position >= holding.anchor())
-    return {{Base::kOwnDisk, "", keeper.address, holding}};
+  store::LoadPlan own{Base::kOwnShadow, "", keeper.address, holding};
+  const store::Position& sure = seats_.sure_through();
+  if (log_may_be_forked() || sure.leads_to(holding.last())) own.own_through = sure;
+  if (replica_.guest && replica_.environment.shadow_fits({.reach = own.own_bases()})) return own;
+  own.base = Base::kOwnDisk;
+  if (has_checkpoint() &&
+      std::min(found_->mark.position, own.own_through.value_or(holding.last())) >= holding.anchor())
+    return own;
   for (const Word* other : keepers()) {
     if (other->stock.tail.is_whole && holding.reach.has(other->stock.tail.last()))
       return {{Base::kKeeper, other->address, keeper.address, holding}};
@@ -205,7 +216,8 @@ void Recovery::choose_source() {
   std::optional<store::LoadPlan> best;
   store::Position position = has_checkpoint() ? logs_end() : store::Position{};
   for (const Word* keeper : keepers()) {
-    if (keeper->stock.tail.last() <= position) continue;
+    const store::Position last = keeper->stock.tail.last();
+    if (log_may_be_forked() && !best ? last < seats_.sure_through() : last <= position) continue;
     if (std::optional<store::LoadPlan> plan = plan_for(*keeper)) {
       position = plan->holding.last();
       best = std::move(plan);
@@ -377,6 +389,8 @@ std::optional<std::string> Recovery::own_flaw() const {
     return "This machine's " + *flaw;
   if (!source_->plan && !replay_.value().damage().empty() && !is_revival())
     return "This machine's is damaged: " + replay_->damage();
+  if (!source_->plan && log_may_be_forked() && !is_revival())
+    return "This machine has been put back to an earlier moment.";
   if (!record.seats.empty() && seats_.own_word().stance.is_seated == 0)
     return "This machine has no seat.";
   return std::nullopt;

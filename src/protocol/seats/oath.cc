@@ -6,8 +6,9 @@
 namespace abreast::replica {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ballot, restoration, epoch, claimant)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Oath, seat_id, promised, record, floor, arbiter_version,
-                                   doubts_arbiter, former_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Oath, seat_id, promised, record, floor,
+                                                arbiter_version, doubts_arbiter, former_id,
+                                                sure_through)
 
 store::Term Oath::term() const {
   const auto [restoration, epoch] =

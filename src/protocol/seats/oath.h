@@ -18,6 +18,7 @@ struct Oath {
   int64_t arbiter_version = 0;  // as of which this machine, as a replica, saw the arbiter hold that
   bool doubts_arbiter = false;  // these two: see Stance
   uint64_t former_id = 0;
+  store::Position sure_through;  // see Seats
 };
 
 std::string encode_oath(const Oath& oath);

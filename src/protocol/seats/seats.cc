@@ -49,6 +49,26 @@ void Seats::on_message(Bytes message) {
   owes_word_ |= news == Acquaintances::News::kNewLife;
   if (news != Acquaintances::News::kGoneBack) return;
   environment_.log("Another machine has heard words of this one's that it doesn't remember.");
+  go_back();
+}
+
+bool Seats::take_gone_back() {
+  const std::optional<store::Term> forked_in = environment_.kept_status().forked_in;
+  if (std::exchange(forked_in_, forked_in) != forked_in) {
+    environment_.log("The keeper has a commit of this machine's that it doesn't remember.");
+    go_back();
+  }
+  return std::exchange(has_gone_back_, false);
+}
+
+void Seats::note_cleared(const store::Position& commit) {
+  own_floor_ = std::max(own_floor_, commit);
+  floor_ = std::max(floor_, commit);
+}
+
+void Seats::go_back() {
+  if (const Stamp& last = own_.stance.record; own_.stance.is_replica())
+    sure_through_ = std::max(own_floor_, store::Position{last.restoration, last.epoch, 0});
   has_gone_back_ = true;
   is_sure_ = has_promised_in_this_life_ = false;
   acquaintances_.begin_life(draw_id(environment_));
@@ -86,7 +106,11 @@ void Seats::on_arbiter_reply(const ArbiterReply& reply) {
 void Seats::take_up(const Record& record) {
   const bool is_new_lineage = !record_ || record_->lineage != record.lineage;
   const bool is_of_oath = oath_ && oath_->record.lineage == record.lineage;
-  if (is_new_lineage) floor_ = is_of_oath ? oath_->floor : store::Position{};
+  if (is_new_lineage) {
+    floor_ = is_of_oath ? oath_->floor : store::Position{};
+    sure_through_ = is_of_oath ? oath_->sure_through : store::Position{};
+    own_floor_ = {};
+  }
   record_ = is_of_oath && oath_->record.is_later_than(record) ? oath_->record : record;
   record_text_ = encode_record(*record_);
   arbiter_version_ = is_of_oath && oath_->record == record_ ? oath_->arbiter_version : 0;
@@ -149,7 +173,10 @@ void Seats::read_disk() {
   if (status.is_damaged) synced_.reset();
   oath_ = synced_;
   if (!oath_) return;
-  if (record_ && record_->lineage == oath_->record.lineage) floor_ = std::max(floor_, oath_->floor);
+  if (record_ && record_->lineage == oath_->record.lineage) {
+    floor_ = std::max(floor_, oath_->floor);
+    sure_through_ = oath_->sure_through;
+  }
   learn(oath_->record);
   if (oath_->record != record_) return;
   if (oath_->doubts_arbiter) doubt_arbiter();
@@ -225,7 +252,8 @@ void Seats::swear(const Ballot& promised, bool is_awaited) {
   is_sure_ |= !has_oath;
   const uint64_t id =
       has_oath ? oath_->seat_id : std::exchange(next_seat_id_, draw_id(environment_));
-  write_oath({id, promised, record_.value(), floor_, arbiter_version_, doubted_at_.has_value()},
+  write_oath({id, promised, record_.value(), floor_, arbiter_version_, doubted_at_.has_value(),
+              /*former_id=*/0, sure_through_},
              is_awaited);
 }
 
@@ -241,7 +269,8 @@ void Seats::write_oath(Oath oath, bool is_awaited) {
 
 void Seats::keep_oath() {
   if (!holds_oath()) return resign();
-  if (Stamp::of(oath_->record) != stamp_ || oath_->doubts_arbiter != doubted_at_.has_value())
+  if (Stamp::of(oath_->record) != stamp_ || oath_->doubts_arbiter != doubted_at_.has_value() ||
+      oath_->sure_through != sure_through_)
     return swear(oath_->promised);
   const Duration interval = own_.stance.is_replica() ? kReplicaSwearsEvery : kThirdSwearsEvery;
   if ((floor_ > oath_->floor || arbiter_version_ != oath_->arbiter_version) &&
@@ -257,7 +286,8 @@ void Seats::resign() {
   write_oath({.promised = oath_->promised,
               .record = *record_,
               .floor = floor_,
-              .former_id = oath_->seat_id},
+              .former_id = oath_->seat_id,
+              .sure_through = sure_through_},
              true);
 }
 

@@ -73,7 +73,9 @@ class Seats {
   // An operator has ended this replica's history by creating that one.
   const std::optional<Record>& successor() const { return successor_; }
   // This process has been put back to an earlier moment. True once for each time.
-  bool take_gone_back() { return std::exchange(has_gone_back_, false); }
+  bool take_gone_back();
+  // If it has been: its later commits of that epoch may be others than those that were cleared.
+  const store::Position& sure_through() const { return sure_through_; }
 
   // To go on from `state`, in an epoch after the record's. It lapses with the record.
   void claim(const store::Position& state) { begin_claim(state, Authority::kVote); }
@@ -105,7 +107,7 @@ class Seats {
   // has been restarted, and may have.
   bool epoch_is_spoilt() const;
   const store::Position& floor() const { return floor_; }
-  void note_cleared(const store::Position& commit) { floor_ = std::max(floor_, commit); }
+  void note_cleared(const store::Position& commit);
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   const std::optional<std::vector<Seat>>& wanted_seats() const { return wanted_seats_; }
   // It is about to write them. A seat that they leave out counts no more.
@@ -128,6 +130,7 @@ class Seats {
   bool awaits_disk() const { return !is_open_ || (oath_is_awaited_ && oath_text_ != synced_text_); }
   bool holds_oath() const;
   bool is_reading_disk() const;
+  void go_back();
   void take_up(const Record& record);
   void read_disk();
   void compose(const Standing& standing);
@@ -165,6 +168,9 @@ class Seats {
   bool is_stalled_ = false;
   Time stalled_at_ = Time::min();  // when it last said so
   bool has_gone_back_ = false;
+  std::optional<store::Term> forked_in_;  // see store::KeptStatus
+  store::Position own_floor_;             // without what other seats have said
+  store::Position sure_through_;
 
   bool is_open_ = false;
   std::optional<Time> failing_since_;  // until then, by the awake clock

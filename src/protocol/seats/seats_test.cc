@@ -519,6 +519,18 @@ TEST_F(SeatsTest, ProcessThatIsEchoedWhatItNeverSentHasGoneBack) {
   EXPECT_TRUE(all['A'].seats.take_gone_back());
 }
 
+TEST_F(SeatsTest, SoHasOneThatHasForgottenAKeepersCommitAndItsDiskSaysSo) {
+  leave_b_behind();
+  all['C'].seats.note_cleared({0, 2, 12});
+  all.run(100ms);
+  all['A'].forked_in = all.record.term();
+  EXPECT_TRUE(all['A'].seats.take_gone_back());
+  EXPECT_FALSE(all['A'].seats.take_gone_back());
+  all.run(10ms);
+  restart("A");
+  EXPECT_EQ(all['A'].seats.sure_through(), kCommit);
+}
+
 TEST_F(SeatsTest, AnyPartOfAWordIsIgnored) {
   Word word = all['C'].seats.own_word();
   word.record = encode_record(all.record);

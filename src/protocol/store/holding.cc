@@ -25,6 +25,14 @@ void Reach::extend(const Position& commit) {
   ends.push_back(commit);
 }
 
+Reach Reach::through(const Position& commit) const {
+  Reach part{first, {}};
+  for (const Position& end : ends) {
+    if (end <= commit || commit.leads_to(end)) part.ends.push_back(std::min(end, commit));
+  }
+  return part;
+}
+
 void append_holding(Buffer& bytes, const Holding& holding) {
   const auto& [first, ends] = holding.reach;
   append(bytes,

@@ -21,6 +21,8 @@ struct Reach {
   Position last() const { return ends.empty() ? Position{} : ends.back(); }
   // The stretch goes on to `commit`, unless it has come further.
   void extend(const Position& commit);
+  // The part that is no later than `commit`, which may be empty.
+  Reach through(const Position& commit) const;
 
   Position first;
   std::vector<Position> ends;  // the last commit of each epoch in it, in order
@@ -98,6 +100,8 @@ struct KeptStatus {
   bool wants_checkpoint = false;
   // At any time: about what a new tail's first commit would take. Nothing if there is no anchor.
   std::optional<uint64_t> bytes_since_anchor;
+  // Likewise: a keeper has a commit of that epoch which this process has forgotten.
+  std::optional<Term> forked_in;
 };
 
 // Where a commit is to be loaded from.
@@ -108,11 +112,17 @@ struct LoadPlan {
     kKeeper,     // a whole log
   };
 
+  // This machine's own commits that may be the base.
+  Reach own_bases() const {
+    return own_through ? holding.reach.through(*own_through) : holding.reach;
+  }
+
   Base base = Base::kOwnDisk;
   std::string base_keeper;  // its address, for kKeeper
   // The keeper whose tail follows the base, or nothing. Either address may be this machine's own.
   std::optional<std::string> tail_keeper;
   Holding holding;  // the tail's, or else the whole log's. Its last commit is the one to load
+  std::optional<Position> own_through{};  // later ones may be others than the keeper's of that name
 };
 
 }  // namespace abreast::store

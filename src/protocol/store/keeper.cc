@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "protocol/store/entries.h"
 #include "protocol/store/promise_file.h"
 
@@ -118,6 +119,7 @@ void Keeper::open(Time now) {
 void Keeper::open_log(uint64_t lineage) {
   Disk& disk = setup_.log_disk;
   log_is_damaged_ = true;  // unless it can be read
+  kept_digest_.reset();
   for (const std::string& file : disk.list()) {
     const std::optional<SegmentName> name = SegmentName::parse(file);
     if (name && name->lineage != lineage) disk.remove(file);
@@ -251,13 +253,15 @@ void Keeper::take(const Incoming& incoming) {
   if (const auto reason = reason_to_refuse(header->term)) return reject(Verdict::kRefused, *reason);
   if (!writer_) return reject(Verdict::kFailing, log_trouble_);
   const bool begins = header->kind == Kind::kBegin;
-  if (begins ? is_current || header->sequence != 0
-             : !is_current || header->sequence != session_->taken_bytes)
-    return reject(Verdict::kUnknown, "");
+  const bool follows =
+      is_current && header->sequence == session_->taken_bytes && header->digest == session_->digest;
+  if (begins ? is_current || header->sequence != 0 : !follows) return reject(Verdict::kUnknown, "");
 
   fence_ = header->term;
   if (begins) {
     sync();
+    if (!is_remembered(header->term, body))
+      return reject(Verdict::kForked, "It has a commit that this machine has forgotten.");
     end_session(Verdict::kUnknown, "");
     session_ = Session{.address = incoming.from,
                        .id = header->session,
@@ -265,6 +269,7 @@ void Keeper::take(const Incoming& incoming) {
   }
   Session& session = session_.value();
   session.taken_bytes += incoming.bytes.size();
+  if (!begins) session.digest = digest_after(session.digest, incoming.bytes);
   if (begins && !begin_log(session, body)) return end_session(Verdict::kNoFit, "");
   if (!begins && !take_in_session(session, header->kind, body))
     return end_session(Verdict::kUnknown, "");
@@ -275,6 +280,16 @@ std::optional<std::string> Keeper::reason_to_refuse(const Term& term) const {
   if (!status_.promise || term.lineage != fence_.lineage) return "It has no seat in this service.";
   if (outranks(fence_, term)) return fmt::format("It has promised epoch {}.", fence_.epoch);
   return std::nullopt;
+}
+
+// An epoch has one primary. A later one has been elected with all that this seat holds.
+bool Keeper::is_remembered(const Term& term, Reader beginning) const {
+  const Position last = status_.holding.last();
+  if (status_.holding.is_empty() || outranks(term, {term.lineage, last.restoration, last.epoch}))
+    return true;
+  beginning.take<Beginning>();
+  take_holding(beginning);
+  return SentCommits::take_rest(beginning).has(last, kept_digest_);
 }
 
 bool Keeper::begin_log(Session& session, Reader& body) {
@@ -343,6 +358,7 @@ bool Keeper::take_in_session(Session& session, Kind kind, Reader& body) {
       session.holding.reach.extend(position);
       if (session.holding.is_whole) session.holding.reach = Reach::only(position);
       commit(session.holding, session.description, entries, note->mark);
+      unsynced_digest_ = session.digest;
       writer.pin_cleared(note->cleared);
       return true;
     }
@@ -398,7 +414,9 @@ void Keeper::commit(const Holding& holding, Bytes description, Buffer& entries, 
 void Keeper::sync() {
   writer_.value().sync();
   if (!unsynced_) return;
+  ABREAST_CHECK(unsynced_->is_empty() || unsynced_->last() >= status_.holding.last());
   status_.holding = *unsynced_;
+  kept_digest_ = unsynced_digest_;
   unsynced_.reset();
   being_read_.reset();
   log_is_damaged_ = false;
@@ -407,6 +425,7 @@ void Keeper::sync() {
   if (!session_) return;
   session_->progress.kept = status_.holding.last();
   session_->progress.kept_is_whole = status_.holding.is_whole ? 1 : 0;
+  session_->progress.kept_digest = unsynced_digest_;
   session_->answered_bytes = 0;
   answer();
 }

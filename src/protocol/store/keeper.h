@@ -6,7 +6,8 @@
 //
 // Invariants: once a promise shows in the status, the log takes nothing of an earlier epoch, and
 // the status has all that it took before. The last commit's position only rises. A whole log gives
-// way to a tail only if none of its commits is in that tail's reach.
+// way to a tail only if none of its commits is in that tail's reach. Within an epoch, the last
+// commit gives way only to one of a sender that remembers it.
 #pragma once
 
 #include "protocol/store/job_queue.h"
@@ -53,6 +54,7 @@ class Keeper {
     std::string address;
     uint64_t id = 0;
     uint64_t taken_bytes = 0;
+    uint64_t digest = 0;  // of those
     uint64_t answered_bytes = 0;
     Holding holding;  // as of the next commit
     Buffer description;
@@ -69,6 +71,7 @@ class Keeper {
 
   void take(const Incoming& incoming);
   std::optional<std::string> reason_to_refuse(const Term& term) const;
+  bool is_remembered(const Term& term, Reader beginning) const;
   bool begin_log(Session& session, Reader& body);
   bool continue_log(Session& session, const Reach& reach, bool only_if_whole);
   // Says whether the message made sense.
@@ -108,6 +111,8 @@ class Keeper {
   std::optional<Writer> writer_;
   std::optional<Session> session_;
   std::optional<Holding> unsynced_;
+  uint64_t unsynced_digest_ = 0;  // these two: see SentCommits
+  std::optional<uint64_t> kept_digest_;
   size_t messages_before_sync_ = 0;
   std::optional<std::pair<Reach, Survey>> being_read_;
   Time promise_retry_at_ = Time::min();

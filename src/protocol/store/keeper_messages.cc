@@ -1,5 +1,7 @@
 #include "protocol/store/keeper_messages.h"
 
+#include <algorithm>
+
 namespace abreast::store {
 namespace {
 
@@ -8,7 +10,49 @@ struct PieceHeader {
   uint64_t number = 0;
 };
 
+// Far more than are ever on their way. They fit a message.
+constexpr size_t kMostSentCommits = 16 << 10;
+
 }  // namespace
+
+// FNV-1a.
+uint64_t digest_after(uint64_t digest, Bytes message) {
+  constexpr uint64_t kPrime = 0x100000001b3;
+  const Bytes body = message.subspan(sizeof(KeeperHeader));
+  for (const uint8_t byte : body.last(std::min(body.size(), kTagBytes)))
+    digest = (digest ^ byte) * kPrime;
+  return digest;
+}
+
+void SentCommits::add(const Commit& commit) {
+  commits_.push_back(commit);
+  if (commits_.size() <= kMostSentCommits) return;
+  commits_.pop_front();
+  known_before_ = std::max(known_before_, commits_.front().position);
+}
+
+void SentCommits::note_confirmed(const Position& position) {
+  known_before_ = std::max(known_before_, position);
+  while (!commits_.empty() && commits_.front().position < known_before_) commits_.pop_front();
+}
+
+bool SentCommits::has(const Position& position, std::optional<uint64_t> digest) const {
+  return position < known_before_ || std::ranges::any_of(commits_, [&](const Commit& each) {
+           return each.position == position && each.digest == digest.value_or(each.digest);
+         });
+}
+
+void SentCommits::append_to(Buffer& message) const {
+  append(message, bytes_of(known_before_));
+  for (const Commit& each : commits_) append(message, bytes_of(each));
+}
+
+SentCommits SentCommits::take_rest(Reader& reader) {
+  SentCommits sent;
+  sent.known_before_ = reader.take<Position>().value_or(Position{});
+  while (const std::optional<Commit> each = reader.take<Commit>()) sent.commits_.push_back(*each);
+  return sent;
+}
 
 Buffer make_message(const KeeperHeader& header, std::initializer_list<Bytes> parts) {
   Buffer message;

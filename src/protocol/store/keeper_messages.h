@@ -4,6 +4,7 @@
 // numbers its messages, and begins another session when the keeper finds a gap.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <initializer_list>
 
@@ -21,7 +22,7 @@ inline constexpr size_t kMaxPieceBytes = 1 << 20;
 struct KeeperHeader {
   enum class Kind : uint64_t {
     // From a sender, in a session.
-    kBegin,      // a Beginning, and as a Holding the reach from which the first commit leads on
+    kBegin,      // a Beginning, as a Holding the reach that it leads on from, and SentCommits
     kDescribe,   // a piece with the service's description, for later commits
     kEntries,    // the next piece of entries
     kCommit,     // a CommitNote, and the last piece before it
@@ -46,7 +47,35 @@ struct KeeperHeader {
   // The bytes of the session's earlier messages. An answer has those of all that were taken. A
   // reader numbers its questions as it likes, and the answer has the same.
   uint64_t sequence = 0;
-  Term term;  // the sender's
+  Term term;            // the sender's
+  uint64_t digest = 0;  // of the same messages, in a sender's. See digest_after()
+};
+
+// A sender that is put back with its memory counts to the same numbers again, with other bytes.
+// Each piece ends with a tag, so this tells the two apart. A session's first message is left out.
+uint64_t digest_after(uint64_t digest, Bytes message);
+
+// What a sender remembers of its commits. Within one epoch, a keeper whose last is not among them
+// has proof that the sender has been put back. journal/a-keeper-knows-its-sender.md
+class SentCommits {
+ public:
+  struct Commit {
+    Position position;
+    uint64_t digest = 0;  // of its session, through its last message
+  };
+
+  void add(const Commit& commit);
+  // Those before it need no more remembering.
+  void note_confirmed(const Position& position);
+  // A keeper that has been restarted knows no digest.
+  bool has(const Position& position, std::optional<uint64_t> digest) const;
+
+  void append_to(Buffer& message) const;
+  static SentCommits take_rest(Reader& reader);
+
+ private:
+  Position known_before_;
+  std::deque<Commit> commits_;
 };
 
 enum class Beginning : uint64_t {
@@ -68,6 +97,7 @@ struct Progress {
     kNoFit,    // for Beginning::kContinue
     kRefused,
     kFailing,
+    kForked,  // the sender has forgotten the keeper's last commit
   };
 
   Verdict verdict = Verdict::kTaken;
@@ -76,6 +106,7 @@ struct Progress {
   uint64_t began_whole = 0;       // the session's commits need no base
   uint64_t began_with_bytes = 0;  // of the log that it continues
   uint64_t room_bytes = UINT64_MAX;
+  uint64_t kept_digest = 0;  // see SentCommits
 };
 
 struct Cursor {

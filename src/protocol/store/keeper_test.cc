@@ -189,6 +189,103 @@ TEST_P(KeeperTest, TheStatusThatShowsAPromiseShowsAllThatTheEarlierEpochIsEverTo
   }
 }
 
+// A machine that is put back with its memory has sent commits that it doesn't remember. So here the
+// keeper is given another commit than the one that the sender remembers, of the same size.
+class RevertedSenderTest : public KeeperTest {
+ protected:
+  // Gives the last commit that the keeper has confirmed, whose batch is `ahead` of the sender's.
+  Position revert(uint64_t ahead) {
+    pair_up();
+    go_on_alone(a, k);
+    cleared = keep(a);
+    on_delivery = [&](Buffer& message) {
+      if (Reader(message).take<KeeperHeader>()->kind != KeeperHeader::Kind::kCommit) return;
+      CommitNote note = *Reader(Bytes(message).subspan(sizeof(KeeperHeader))).take<CommitNote>();
+      note.mark.position.batch += ahead;
+      copy_bytes(bytes_of(note), &message[sizeof(KeeperHeader)]);
+      message.back() ^= 1;
+    };
+    write(a);
+    save(a);
+    EXPECT_TRUE(run_until([&] { return holding_of(k).last() > cleared; }));
+    on_delivery = [](Buffer&) {};
+    return holding_of(k).last();
+  }
+  void expect_found_out(const Position& confirmed) {
+    for (int count = 0; count < 10; ++count) {
+      write(a, 1);
+      save(a, 100ms);
+      run_for(30ms);
+    }
+    EXPECT_EQ(holding_of(k).last(), confirmed);
+    EXPECT_EQ(a->keeping->kept_status().kept, cleared);
+    EXPECT_THAT(a->keeping->kept_status().forked_in, Optional(term()));
+  }
+
+  Position cleared;
+};
+
+INSTANTIATE_TEST_SUITE_P(, RevertedSenderTest, testing::Bool(),
+                         [](const auto& each) { return each.param ? "WithStorage" : "InMemory"; });
+
+TEST_P(RevertedSenderTest, KeeperGivesUpNoCommitThatItHasConfirmed) { expect_found_out(revert(3)); }
+
+TEST_P(RevertedSenderTest, NorIfTheSendersNumbersHaveCaughtUp) { expect_found_out(revert(0)); }
+
+TEST_P(RevertedSenderTest, NorAfterItsOwnRestart) {
+  const Position confirmed = revert(30);
+  lose_power(k);
+  expect_found_out(confirmed);
+}
+
+TEST_P(RevertedSenderTest, NoOtherKeeperIsAskedUntilTheNextEpoch) {
+  expect_found_out(revert(0));
+  promise(b, epoch);
+  a->keeping->start_keeping(b.address, term());
+  save(a);
+  run_for(100ms);
+  EXPECT_TRUE(holding_of(b).is_empty());
+  go_on_alone(a, k);
+  keep(a);
+}
+
+TEST(RevertedDiskTest, CommitsThatItHasMadeSinceAreNoBase) {
+  TestSeats test(1, true);
+  auto& [a, b, k] = test.seats;
+  test.write(a, 100);
+  test.link(a, b);
+  a->keeping->pin_anchor(test.checkpoint());
+  test.hang_up();
+  test.promise(k, ++test.epoch);
+  test.serve_alone(a);
+  a->keeping->start_keeping(k.address, test.term());
+  const auto commit = [&](Seat& seat) {
+    test.write(seat);
+    const Position position = test.save(seat).value();
+    test.run_for(20ms);
+    return position;
+  };
+  const Position sure = commit(a);
+  const MemoryDisk snapshot = a.own_disk;
+  commit(a);
+  const Position last = commit(a);
+  a.process.reset();
+  a.own_disk = snapshot;
+  test.start(a);
+  ASSERT_EQ(test.load(a, std::nullopt), std::nullopt);
+  test.serve_alone(a);
+  test.batch = sure.batch;
+  commit(a);
+
+  LoadPlan plan{Base::kOwnDisk, "", k.address, k->keeping->keeper_status().holding};
+  for (const bool knows : {false, true}) {
+    test.lose_power(a);
+    if (knows) plan.own_through = sure;
+    ASSERT_EQ(test.load(a, plan), std::nullopt);
+    EXPECT_EQ(test.state_of(a) == test.states[last], knows);
+  }
+}
+
 TEST_P(KeeperTest, ASeatWithNoPromiseKeepsNothing) {
   pair_up();
   destroy(k);

@@ -85,9 +85,9 @@ void Loader::start() {
   } else if (!plan_->tail_keeper && !base_is(Base::kKeeper)) {
     throw Error("No keeper has been named.");
   } else if (base_is(Base::kOwnShadow)) {
-    return go_back_in_shadow(plan_->holding.reach);
+    return go_back_in_shadow(plan_->own_bases());
   } else if (base_is(Base::kOwnDisk)) {
-    store_->search(plan_->holding.reach);
+    store_->search(plan_->own_bases());
     state_ = State::kSearching;
   } else {
     keeper_ = &journals_.keeping().begin_reading(plan_->base_keeper, {true, plan_->holding.reach});

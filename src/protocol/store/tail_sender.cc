@@ -27,6 +27,7 @@ void TailSender::start(const std::string& address, const Term& term) {
     const std::lock_guard lock(mutex_);
     const bool is_same = is_wanted_ && address == address_ && term.lineage == term_.lineage &&
                          term.restoration == term_.restoration;
+    if (term.lineage != term_.lineage) sent_ = {};
     const bool term_changes = std::exchange(term_, term) != term;
     if (is_same && (open_log_ != 0 || !term_changes)) return;
     address_ = address;
@@ -52,7 +53,7 @@ void TailSender::open_next_log() {
   bytes_on_way_ = 0;
   pause_.reset();
   retry_at_ = Time::max();
-  open_log_ = is_wanted_ ? ++last_log_ : 0;
+  open_log_ = is_wanted_ && forked_in_ != term_ ? ++last_log_ : 0;
   ++changes_;
 }
 
@@ -69,6 +70,7 @@ void TailSender::pin_cleared(const Position& commit) {
 KeptStatus TailSender::status() const {
   const std::lock_guard lock(mutex_);
   KeptStatus status = status_;
+  status.forked_in = forked_in_;
   if (const uint64_t needed = needed_bytes_; needed != 0 && status.state == State::kKeeping) {
     status.trouble = fmt::format(
         "It has no room for the whole state, which needs {} MiB. See storage.keeper_mib.",
@@ -114,7 +116,8 @@ void TailSender::deliver(const KeeperHeader& header, Bytes body) {
   ++changes_;
   if (progress->verdict == Verdict::kTaken) {
     if (header.sequence < session_.taken_bytes || header.sequence > session_.sent_bytes ||
-        progress->kept > session_.last_commit)
+        progress->kept > session_.last_commit ||
+        (progress->kept != Position{} && !sent_.has(progress->kept, progress->kept_digest)))
       return;
     status_.delivered_bytes +=
         header.sequence - std::exchange(session_.taken_bytes, header.sequence);
@@ -126,11 +129,13 @@ void TailSender::deliver(const KeeperHeader& header, Bytes body) {
       status_.trouble.clear();
     }
     if (progress->kept == Position{}) return;
+    sent_.note_confirmed(progress->kept);
     known_.has_no_fit = false;
     known_.kept = status_.kept = progress->kept;
     status_.is_whole = progress->kept_is_whole != 0;
     return;
   }
+  if (progress->verdict == Verdict::kForked) forked_in_ = term_;
   open_next_log();
   if (progress->verdict == Verdict::kNoFit) known_.has_no_fit = true;
   if (progress->verdict != Verdict::kRefused && progress->verdict != Verdict::kFailing) return;
@@ -204,20 +209,21 @@ void TailSender::run(Job& job) {
 
 // The keeper's log may end with any table, so each session brings a whole one.
 void TailSender::begin_session(const Job& job) {
+  const Beginning how = job.kind == Job::Kind::kBeginLog ? Beginning::kWhole
+                        : job.reach_is_anchored          ? Beginning::kAnchored
+                                                         : Beginning::kContinue;
+  Buffer message = make_message({Kind::kBegin}, {bytes_of(how)});
+  append_holding(message, {.reach = job.reach});
   {
     const std::lock_guard lock(mutex_);
     if (job.log != open_log_) return;
     session_ = {.log = job.log,
                 .id = Reader(fresh_salt()).take<uint64_t>().value_or(0),
                 .address = address_};
+    sent_.append_to(message);
   }
   sending_log_ = job.log;
   sealer_.emplace(key_);
-  const Beginning how = job.kind == Job::Kind::kBeginLog ? Beginning::kWhole
-                        : job.reach_is_anchored          ? Beginning::kAnchored
-                                                         : Beginning::kContinue;
-  Buffer message = make_message({Kind::kBegin}, {bytes_of(how)});
-  append_holding(message, {.reach = job.reach});
   send(std::move(message));
   send_description();
   unsent_.clear();
@@ -249,8 +255,10 @@ void TailSender::send(Buffer message) {
   KeeperHeader header = Reader(message).take<KeeperHeader>().value_or(KeeperHeader{});
   std::unique_lock lock(mutex_);
   if (session_.log != sending_log_) return;
-  header = {header.kind, session_.id, session_.sent_bytes, term_};
+  header = {header.kind, session_.id, session_.sent_bytes, term_, session_.digest};
   session_.sent_bytes += message.size();
+  if (header.kind != Kind::kBegin) session_.digest = digest_after(session_.digest, message);
+  if (header.kind == Kind::kCommit) sent_.add({session_.last_commit, session_.digest});
   bytes_on_way_ = session_.sent_bytes - session_.taken_bytes;
   const std::string address = session_.address;
   lock.unlock();

@@ -60,6 +60,7 @@ class TailSender final : public JobQueue {
     uint64_t id = 0;
     std::string address;
     uint64_t sent_bytes = 0;
+    uint64_t digest = 0;  // of those
     uint64_t taken_bytes = 0;
     Position last_commit;
     std::optional<Progress> progress;
@@ -87,7 +88,9 @@ class TailSender final : public JobQueue {
   KeptStatus status_;
   std::string kept_by_;
   Known known_;
-  Session session_;  // its log is 0 once it has ended
+  SentCommits sent_;
+  std::optional<Term> forked_in_;  // no keeper is sent anything more of that term
+  Session session_;                // its log is 0 once it has ended
   uint64_t last_log_ = 0;
   std::optional<Duration> pause_;  // before the next log, from the next step on
   Time retry_at_ = Time::max();

@@ -127,6 +127,7 @@ class TestSeats {
     for (; !on_way.empty() && chance(70); on_way.pop_front()) {
       auto& [from, to, bytes] = on_way.front();
       if (from->is_cut_off || to->is_cut_off || random() % 1000 < loss_per_mille) continue;
+      on_delivery(bytes);
       (*to)->keeping->deliver(from->address, std::move(bytes));
     }
   }
@@ -261,6 +262,7 @@ class TestSeats {
   std::mt19937_64 random;
   Time now{1h};
   std::deque<Parcel> on_way;
+  std::function<void(Buffer& message)> on_delivery = [](Buffer&) {};
   uint64_t loss_per_mille = 0;
   uint64_t sent_bytes = 0;
   std::array<Seat, 3> seats;
