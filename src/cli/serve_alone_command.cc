@@ -19,7 +19,10 @@ void serve_alone(const config::Config& config, bool confirmed) {
         stderr,
         "This lets {} answer with no second machine, until one is back. {} And if the other "
         "two have gone on without it, all that they have answered since is lost. If etcd is "
-        "emptied or put back while they can't hear it, they will go on without its answers.\n",
+        "emptied or put back while they can't hear it, they will go on without its answers. So "
+        "they will if it "
+        "uses another copy of etcd than they do, and then both sides answer. If it is restarted "
+        "before a second is back, it takes `abreast restore-record --revive`.\n",
         config.machine.name, admin::kRiskOfServingAlone);
     demand_service_name(config);
   }

@@ -542,7 +542,14 @@ void Faults::play_operator() {
   Host* host = world_.oracle->primary();
   if (host == nullptr) host = world_.oracle->backup();
   if (host == nullptr && !world_.scenario.settings.stores) return;
-  if (host != nullptr && host->status().record_lost) host->restore_record(true);
+  // Empty machines can't tell it that an arbiter which has gone back has forgotten no takeover.
+  const auto lacks_witness = [&] {
+    return !world_.oracle->has_majority() && !world_.scenario.needs_no_revival &&
+           host->last_word().value_or(replica::Word{}).stance.doubts_arbiter != 0 &&
+           host->status().note.find("serve-alone") != std::string::npos;
+  };
+  if (host != nullptr && (host->status().record_lost || lacks_witness()))
+    host->restore_record(true);
   // One that was left behind can't tell that it was, and keeps its state until it is restarted.
   for (const auto& other : world_.hosts) {
     bool asks_for_help = other->status().record_lost;

@@ -286,6 +286,19 @@ class TwoSeatsAreDown(KeeperTest):
         lab.fault("kill backup,keeper")
         self.assert_unanswered(client, "next(numbers)")
 
+    def test_its_disk_does_not_serve_by_itself_since_it_may_have_been_put_back(self):
+        lab, left, client, answer = self.lose_all_but("primary")
+        lab.output_of(left, "serve-alone", "--yes")
+        self.assertEqual(answer(), "22")
+        put_back = self.copy_disk(lab, left)
+        self.assertEqual(ask(client, "next(numbers)"), 23)
+        lab.fault(f"kill {left}")
+        put_back()
+        self.assert_never_serves(lab)
+        self.assertIn("had been put back", lab.output_of(left, "status"))
+        lab.output_of(left, "restore-record", "--revive", "--yes")
+        self.assertEqual(ask(self.connect(lab, timeout_s=30), "next(numbers)"), 23)
+
     def test_the_order_is_refused_while_a_second_seat_is_there(self):
         lab, _ = self.start_counting()
         for machine in "abk":

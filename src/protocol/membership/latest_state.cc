@@ -18,6 +18,8 @@ std::optional<std::string> flaw_of(const StoredState& state, const std::string& 
     if (listed == nullptr) return "has an older state.";
     if (state.position < listed->since)
       return "has lost checkpoints, as if it had been put back to an older copy.";
+  } else if (is_revival(state, record) && state.position < record.fork.least_commit) {
+    return "has an older state than the one that was revived.";
   }
   // A revival gives up what was cleared before it, and nothing that has been since.
   if (floor.restoration < record.restoration || state.position >= floor) return std::nullopt;

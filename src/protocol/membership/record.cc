@@ -88,6 +88,8 @@ void from_json(const nlohmann::json& json, Member& member) {
   member.host = json.value("host", "");
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fork, state, incarnation, least_commit)
+
 void to_json(nlohmann::json& json, const Record& record) {
   json = {{"lineage", record.lineage}, {"restoration", record.restoration},
           {"epoch", record.epoch},     {"primary", record.primary},
@@ -98,6 +100,7 @@ void to_json(nlohmann::json& json, const Record& record) {
   if (!record.seats.empty()) json["seats"] = record.seats;
   if (record.revision != 0) json["revision"] = record.revision;
   if (record.serves_alone) json["serves_alone"] = true;
+  if (record.fork != Fork{}) json["fork"] = record.fork;
   if (record.restarts != 0) json["restarts"] = record.restarts;
   if (record.standby) json["standby"] = {{"member", *record.standby}};
 }
@@ -114,6 +117,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   if (json.contains("seats")) json.at("seats").get_to(record.seats);
   record.revision = json.value("revision", json.value("disks_changed", uint64_t{0}));
   record.serves_alone = json.value("serves_alone", false);
+  record.fork = json.value("fork", Fork{});
   record.restarts = json.value("restarts", uint64_t{0});
   if (json.contains("standby")) record.standby = json.at("standby").at("member").get<Member>();
 }

@@ -53,6 +53,16 @@ struct Seat {
   bool operator==(const Seat&) const = default;
 };
 
+// An operator has let one machine go on without a vote, and so without whatever came after its
+// state. journal/an-operators-word-is-for-one-state.md
+struct Fork {
+  store::Position state;         // a guest's, or none if it came from a disk
+  uint64_t incarnation = 0;      // of that machine's replica
+  store::Position least_commit;  // a disk that lacks this has less than the operator has accepted
+
+  bool operator==(const Fork&) const = default;
+};
+
 struct Record {
   uint64_t lineage = 0;      // drawn when an operator creates the record
   uint64_t restoration = 0;  // counts the times that an operator has revived a state
@@ -73,6 +83,7 @@ struct Record {
   std::vector<Seat> seats;
   uint64_t revision = 0;      // counts the changes within the epoch, which only its primary makes
   bool serves_alone = false;  // on an operator's word, until a second seat counts
+  Fork fork{};                // the last in its history
 
   store::Term term() const { return {lineage, restoration, epoch}; }
   bool stands_by(const Member& member) const { return standby == member; }
@@ -96,6 +107,11 @@ struct Record {
   bool replaces(const Record& other) const;
   // This was written after `other`, as far as the two can tell.
   bool is_later_than(const Record& other) const;
+  // Votes put all records that have one fork in one history. Otherwise this may lack some of
+  // `state`, which a replica of `other` has.
+  bool branches_before(const Record& other, const store::Position& state) const {
+    return fork != other.fork && fork.state < state;
+  }
   bool operator==(const Record&) const = default;
 };
 

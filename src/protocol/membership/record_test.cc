@@ -46,6 +46,10 @@ TEST(LatestState, AStateMustReachTheFloorUnlessARevivalHasGivenThatUp) {
   ++revived.restoration;
   EXPECT_EQ(flaw_of({"a", {0, 2, 9}}, "a", revived, kFloor), std::nullopt);
   EXPECT_TRUE(flaw_of({"a", {0, 2, 9}}, "a", revived, {1, 3, 1}));
+  revived.reason = kRevivedReason;
+  revived.fork.least_commit = kFloor;
+  EXPECT_THAT(flaw_of({"a", {0, 2, 9}}, "a", revived, kFloor), Optional(HasSubstr("was revived")));
+  EXPECT_EQ(decode_record(encode_record(revived)), revived);
 }
 
 Testimony with_state(const std::string& name, const store::Position& position) {

@@ -35,6 +35,27 @@ class LostRecordTest : public support::PairFixture, public testing::WithParamInt
     return pair.run_until([&] { return pair.machine(name).frames_out.size() > before; }, limit);
   }
 
+  void expect_silence_beside_two_empty_machines(char stale) {
+    const char other = stale == 'A' ? 'B' : 'A';
+    pair.run(1s);
+    leave_behind(stale);
+    for (const char name : {other, 'C'}) pair.kill(name);
+    forget();
+    for (const char name : {other, 'C'}) pair.restart(name);
+    pair.machine(stale).frozen = false;
+    isolate(pair.machine(stale), false);
+    pair.run(200ms);
+    EXPECT_FALSE(speaks_within(stale, 10s));
+  }
+  void expect_it_keeps_its_state(char name) {
+    const auto guests = pair.machine(name).guests_started;
+    pair.run(3s);
+    EXPECT_EQ(pair.machine(name).status().role, "primary");
+    EXPECT_EQ(pair.machine(name).guests_started, guests);
+    EXPECT_FALSE(speaks_within(name, 1s));
+    EXPECT_THAT(pair.machine(name).status().note, HasSubstr("from another state"));
+  }
+
  private:
   ScriptedArbiter snapshot_;
 };
@@ -77,6 +98,55 @@ TEST_P(LostRecordTest, ReplicaThatAnsweredAloneKeepsItsStateIfTheOthersGoOnWitho
   EXPECT_THAT(a().status().note, HasSubstr("The service has gone on at B, from another state"));
   pair.restart('A');
   EXPECT_TRUE(pair.run_until([&] { return b().status().is_protected; }, 10s));
+}
+
+TEST_P(LostRecordTest, SoDoTheOthersIfItHasBegunALaterEpochThanTheirs) {
+  b().frozen = keeper().frozen = true;
+  isolate(b());
+  isolate(keeper());
+  pair.run(1s);
+  ASSERT_EQ(a().node().serve_alone(), std::nullopt);
+  ASSERT_TRUE(pair.run_until([&] { return pair.arbiter.record().serves_alone; }));
+  Record alone = pair.arbiter.record();
+  pair.kill('A');
+  forget();
+  b().frozen = keeper().frozen = false;
+  isolate(b(), false);
+  isolate(keeper(), false);
+  ASSERT_TRUE(serves_within('B', 5s));
+  ASSERT_EQ(ask("?"), "B");
+  alone.epoch = pair.arbiter.record().epoch + 1;
+  pair.arbiter.write(alone);
+  expect_it_keeps_its_state('B');
+}
+
+TEST_P(LostRecordTest, AndAPrimaryWhoseStandbyIsRevivedWhileItIsCutOff) {
+  leave_behind('B');
+  a().frozen = true;
+  isolate(a());
+  b().frozen = b().arbiter_cut = false;
+  pair.run(2s);
+  ASSERT_EQ(b().node().restore_record(true), Restoration::kUnderWay);
+  ASSERT_TRUE(pair.run_until([&] { return pair.arbiter.record().reason == kRevivedReason; }));
+  isolate(b(), false);
+  a().frozen = false;
+  isolate(a(), false);
+  expect_it_keeps_its_state('A');
+}
+
+// Until then both answer, which is a limit.
+TEST_P(LostRecordTest, OneThatAnswersAloneAtACopyOfTheArbiterStopsOnceItHearsTheOthers) {
+  const ScriptedArbiter copy = pair.arbiter;
+  leave_behind('B');
+  b().stray_arbiter = copy;
+  b().frozen = b().arbiter_cut = false;
+  pair.run(1s);
+  ASSERT_EQ(b().node().serve_alone(), std::nullopt);
+  ASSERT_TRUE(serves_within('B', 1s));
+  isolate(a(), false);
+  isolate(b(), false);
+  expect_it_keeps_its_state('B');
+  EXPECT_EQ(ask("?"), "A");
 }
 
 TEST_P(LostRecordTest, BackupTakesOverThoughTheRecordWasLostAsItsPrimaryDied) {
@@ -187,6 +257,12 @@ TEST_P(LostRecordTest, NorDoesItServeBesideAKeeperThatHasLostItsDiskToo) {  // b
   isolate(b(), false);
   pair.run(200ms);
   EXPECT_FALSE(speaks_within('B', 10s));
+}
+
+TEST_P(LostRecordTest, NorBesideTwoEmptyMachines) { expect_silence_beside_two_empty_machines('B'); }
+
+TEST_P(LostRecordTest, NorDoesAStalePrimarySeatThem) {
+  expect_silence_beside_two_empty_machines('A');
 }
 
 TEST_P(LostRecordTest, NorBesideMachinesThatHaveKeptOnlyTheLaterRecord) {

@@ -150,6 +150,10 @@ void Recovery::look_at_disk() {
 // This process has been one of the record's replicas, so it needs no disk to show that one is old.
 bool Recovery::knows_floor() const { return replica_.was_replica_in == record_.value().term(); }
 
+bool Recovery::needs_operators_word() const {
+  return record_.value().serves_alone && !knows_floor();
+}
+
 // It goes on looking after that, and a disk that answers late is heeded from then on.
 bool Recovery::is_looking_at_disk() const {
   if (!replica_.settings.stores || found_) return false;
@@ -302,7 +306,8 @@ bool Recovery::cannot_claim() const {
 }
 
 store::Position Recovery::offer() const {
-  if (!record_ || own_flaw() || cannot_load() || cannot_claim()) return {};
+  if (!record_ || own_flaw() || needs_operators_word() || cannot_load() || cannot_claim())
+    return {};
   const bool is_in_doubt = !source_->plan && replay_.value().is_in_doubt() && !is_revival();
   return is_in_doubt ? store::Position{} : source_->position;
 }
@@ -404,6 +409,10 @@ std::optional<std::string> Recovery::reason_to_wait() const {
   // The others may have offered nothing for the same reason.
   if (arbiter_is_silent() || clocks_.awake < arbiter_back_at_ + kLeastSilence)
     return "The service is down. Waiting for etcd.";
+  if (needs_operators_word()) {
+    return "The service is down. It was answering alone, so no other machine could tell if this "
+           "disk had been put back. `abreast restore-record --revive` serves what it has.";
+  }
   if (shown_ && !shown) return "The service is down, and etcd's record cannot be read.";
   if (record.seats.empty() && (shown != record || own > record.end_of_epoch())) {
     return "The service is down, and etcd has been rolled back. Start every machine, and run "
@@ -486,6 +495,13 @@ std::optional<std::string> Recovery::lack_of_second() const {
     }
   }
   if (names.empty()) return "The service is down. Waiting for the seats to hear each other.";
+  if (awaits_third && replicas_are_outrun(table)) {
+    return fmt::format(
+        "The service is down, and etcd shows that it went on beyond these disks, as if they had "
+        "been put back. Waiting to hear {0}, which is silent. Start {0}. Failing that, `abreast "
+        "restore-record --revive` serves this older state.",
+        names.front());
+  }
   if (awaits_third) {
     return fmt::format(
         "The service is down, and etcd has forgotten its last moments. Waiting to hear {0}, which "
@@ -609,6 +625,8 @@ Record Recovery::claimed() const {
   next.backup.reset();
   next.standby.reset();
   next.reason = is_revival() ? kRevivedReason : kRecoveredReason;
+  if (is_revival() && next.seats.empty())
+    next.fork = {.incarnation = next.primary.incarnation, .least_commit = source_.value().position};
   if (is_restart_) next.reason = kRestartedReason;
   next.restarts += is_restart_ || gives_up_restart_ ? 1 : 0;
   return seats_.claimed(std::move(next));

@@ -73,6 +73,7 @@ class Recovery {
   void watch();
   void look_at_disk();
   bool knows_floor() const;
+  bool needs_operators_word() const;
   bool is_looking_at_disk() const;
   bool has_checkpoint() const;
   store::Position logs_end() const;

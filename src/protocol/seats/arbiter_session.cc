@@ -188,8 +188,9 @@ void ArbiterSession::meet_later(const Record& record) {
   const bool has_told_nobody =
       state_ == store::Position{} ||
       (record_.epoch == 1 && record_.seats.size() == 1 && seats_.needs_second());
-  if ((is_by_seats || was_partners || record.names(self_) || has_told_nobody) &&
-      !has_forked(record, record_, self_.name))
+  const bool has_all = (is_by_seats || was_partners || record.names(self_)) &&
+                       !record.branches_before(record_, state_);
+  if ((has_all || has_told_nobody) && !has_forked(record, record_, self_.name))
     return adopt(record);
   if (rival_ && !record.is_later_than(*rival_)) return;
   if (!rival_) environment_.log("An operator has had the service go on without this replica.");
@@ -306,10 +307,18 @@ void ArbiterSession::on_exchanged(uint64_t epoch, int64_t version) {
   adopt(seats_.with_disks(std::move(next)));
 }
 
+// A state that is known to be stale is accepted as this machine's disk has it.
+Record ArbiterSession::forked(const std::string& reason) const {
+  const Stock& own = seats_.own_word().stock;
+  Record next = with_only(self_, reason);
+  next.fork = {state_, self_.incarnation, own.floor <= state_ ? own.floor : own.log};
+  return next;
+}
+
 // A swap that is on its way can only be outdone by this one.
 void ArbiterSession::serve_alone() {
   if (is_disowned() || record_.serves_alone || (swapping() && next_.serves_alone)) return;
-  Record next = with_only(self_, "an operator let one machine serve alone");
+  Record next = forked("an operator let one machine serve alone");
   next.serves_alone = true;
   seats_.claim_alone(state_);
   begin(Stage::kClaiming, std::move(next));
@@ -327,7 +336,7 @@ void ArbiterSession::revive() {
   for (const std::optional<Record>& other : {found(), rival_, seats_.record()}) {
     if (other) greatest = std::max(greatest, other->restoration_of(record_.lineage));
   }
-  Record revived = with_only(self_, kRevivedReason);
+  Record revived = forked(kRevivedReason);
   overrules_ = true;
   seats_.claim_revival(greatest + 1);
   begin(Stage::kClaiming, std::move(revived));

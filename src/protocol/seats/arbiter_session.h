@@ -2,7 +2,7 @@
 //
 // Authority comes only from a write, so a session keeps writing the record back as it is. Nothing
 // rests on the arbiter's memory: each epoch has the promises of two seats before it is written, so
-// all records of a lineage are in one order. The session takes up any that is later than its own,
+// all records since a Fork are in one order. The session takes up any that is later than its own,
 // and with a second seat's word writes its own over one that is earlier, or missing.
 #pragma once
 
@@ -119,6 +119,7 @@ class ArbiterSession {
 
   bool is_disowned() const { return rival_ || has_gone_back_; }
   bool is_writing() const { return stage_ >= Stage::kWriting; }
+  Record forked(const std::string& reason) const;
   void keep_seats();
   void begin(Stage stage, Record next);
   void write();

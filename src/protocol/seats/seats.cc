@@ -13,6 +13,9 @@ namespace {
 // replica's disk is busier. Its oath shows that the arbiter has been, or a keeper.
 constexpr Duration kThirdSwearsEvery = 200ms;
 constexpr Duration kReplicaSwearsEvery = 500ms;
+// A replica swears the arbiter's version before that is half so far ahead of its oath.
+constexpr int64_t kMostWritesSinceOath = 64;
+constexpr Duration kArbitersAnswerIsFreshFor = 300ms;
 constexpr Duration kFailingDiskIsLostAfter = 2s;
 constexpr Duration kSeatIsMissedAfter = 1s;
 constexpr Duration kBackingRestoresWithin = 500ms;
@@ -99,6 +102,8 @@ void Seats::on_arbiter_reply(const ArbiterReply& reply) {
   if (reply.outcome == ArbiterReply::Outcome::kUnknown) return;
   const bool has_record = reply.text == record_text_;
   if (has_record && own_.stance.is_replica()) arbiter_version_ = reply.version;
+  shown_version_ = has_record ? reply.version : 0;
+  arbiter_heard_at_ = clocks_.now;
   const bool agrees = has_record && reply.version >= arbiter_version_;
   has_news_ |= std::exchange(arbiter_agrees_, agrees) != agrees && !is_sure_;
 }
@@ -216,6 +221,7 @@ void Seats::compose(const Standing& standing) {
       synced_ && !has_oath && synced_->record.lineage == stamp_.lineage ? synced_->former_id : 0;
   if (stance.former_id != 0) stance.promised = synced_.value().promised;
   stance.doubts_arbiter = doubted_at_.has_value();
+  stance.is_outrun = shown_version_ - arbiter_version_ > kMostWritesSinceOath;
   stance.memory = is_sure_  ? Memory::kSure
                   : record_ ? memory_by_hearing(table(), arbiter_agrees_)
                             : Memory::kInDoubt;
@@ -273,8 +279,10 @@ void Seats::keep_oath() {
       oath_->sure_through != sure_through_)
     return swear(oath_->promised);
   const Duration interval = own_.stance.is_replica() ? kReplicaSwearsEvery : kThirdSwearsEvery;
-  if ((floor_ > oath_->floor || arbiter_version_ != oath_->arbiter_version) &&
-      clocks_.now >= sworn_at_ + interval && oath_text_ == synced_text_)
+  const bool is_due = clocks_.now >= sworn_at_ + interval ||
+                      arbiter_version_ - oath_->arbiter_version > kMostWritesSinceOath / 2;
+  if ((floor_ > oath_->floor || arbiter_version_ != oath_->arbiter_version) && is_due &&
+      oath_text_ == synced_text_)
     swear(oath_->promised, /*is_awaited=*/false);
 }
 
@@ -345,8 +353,11 @@ void Seats::pursue_claim() {
     stance.claim.epoch = std::max(stance.claim.epoch, is_used ? stance.promised.epoch + 1 : first);
     const Word* voter = stance.may_vote() ? find_voter(table()) : nullptr;
     voters_seat_ = voter != nullptr ? voter->stance.seat_id : 0;
-    if (voter != nullptr || authority_ != Authority::kVote || !needs_vote(table()))
-      claim_ = Claim::kPromising;
+    // Only an answer of the arbiter's can show that it has gone back: see Table::is_vacant().
+    const bool is_waived =
+        !needs_vote(table()) && (record_.value().seats.size() < kSeats ||
+                                 clocks_.now < arbiter_heard_at_ + kArbitersAnswerIsFreshFor);
+    if (voter != nullptr || authority_ != Authority::kVote || is_waived) claim_ = Claim::kPromising;
   }
   if (claim_ != Claim::kAsking && claim_ != Claim::kPromising) return;
   // A revival is bound by no promise, and makes none: it may come to nothing. It needs only a seat.
@@ -373,6 +384,8 @@ Record Seats::claimed(Record next) const {
   }
   if (authority_ != Authority::kVote || next.seats.empty())
     next.seats = {{own_.name, own_.address, own_.stance.seat_id}};
+  ABREAST_CHECK(authority_ == Authority::kVote ||
+                next.fork.incarnation == next.primary.incarnation);
   next.serves_alone = authority_ == Authority::kOperator ||
                       (authority_ == Authority::kVote && record_->serves_alone);
   return with_disks(std::move(next));

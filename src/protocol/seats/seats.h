@@ -163,6 +163,8 @@ class Seats {
   store::Position floor_;
   int64_t arbiter_version_ = 0;  // see Oath
   bool arbiter_agrees_ = false;  // its last answer had `record_`, as of that version or a later one
+  int64_t shown_version_ = 0;    // by that answer
+  Time arbiter_heard_at_ = Time::min();
   std::optional<Time> doubted_at_;  // see Stance::doubts_arbiter
   uint64_t outgoing_id_ = 0;        // of a seat of `record_` that this machine may have given away
   bool is_stalled_ = false;

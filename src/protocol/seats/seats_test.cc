@@ -212,6 +212,21 @@ TEST_F(SeatsTest, ButNotIfTheArbiterHasGoneBackThoughItHasTheirRecord) {  // bug
   EXPECT_EQ(all['A'].seats.claim(), Claim::kWon);
 }
 
+TEST_F(SeatsTest, NorIfItShowsThatBothDisksHaveBeenPutBack) {
+  all.run(1s);
+  const std::array old_disks{all['A'].disk, all['B'].disk};
+  all.run(2s);
+  const store::KeeperStatus backups = all['B'].disk;
+  all.kill('C');
+  all.start('A', old_disks[0]);
+  all.start('B', old_disks[1]);
+  all.run(500ms);
+  EXPECT_EQ(all.claim('A', {0, 1, 9}), Claim::kAsking);
+  all.start('B', backups);
+  all.run(500ms);
+  EXPECT_EQ(all['A'].seats.claim(), Claim::kWon) << "since one holder can speak for both";
+}
+
 TEST_F(SeatsTest, NorIfItHasAnEarlierRecord) {  // bug 1170
   all.kill('C');
   --all.record.revision;

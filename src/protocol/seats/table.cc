@@ -17,6 +17,7 @@ const Word* Table::sitting_in(const Seat& seat) const {
 }
 
 bool Table::is_vacant(const Seat& seat) const {
+  if (own.stance.doubts_arbiter != 0 && record.seats.size() == kSeats) return false;
   const Word* word = in_step(acquaintances.at(seat.address));
   return word != nullptr && word->stance.seat_id != 0 && !lists(word->stance.seat_id) &&
          in_step(acquaintances.with_id(seat.id)) == nullptr;

@@ -16,6 +16,7 @@ struct Table {
   // The same, of the machine that has taken that seat.
   const Word* sitting_in(const Seat& seat) const;
   // Its machine is heard to have lost the disk, or without storage the process, that had the seat.
+  // Two of three may have gone on before that, which then only the arbiter could tell.
   bool is_vacant(const Seat& seat) const;
   bool all_others_are_vacant() const;
   // Of this machine or another that is heard: the one whose living guest has that place.

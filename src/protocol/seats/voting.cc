@@ -86,7 +86,18 @@ Memory memory_by_hearing(const Table& table, bool arbiter_agrees) {
     const Word* word = table.is_own(seat) ? &table.own : table.sitting_in(seat);
     return word != nullptr && word->stance.doubts_arbiter != 0;
   });
-  return has_heard_holders && arbiter_agrees && !is_doubted ? Memory::kCold : Memory::kInDoubt;
+  const bool arbiter_vouches = arbiter_agrees && !is_doubted && !replicas_are_outrun(table);
+  return has_heard_holders && arbiter_vouches ? Memory::kCold : Memory::kInDoubt;
+}
+
+bool replicas_are_outrun(const Table& table) {
+  const auto is_outrun = [&](const Member& replica) {
+    if (replica.name == table.own.name) return table.own.stance.is_outrun != 0;
+    const Acquaintance* one = table.acquaintances.named(replica.name);
+    return one != nullptr && one->word->stance.is_outrun != 0;
+  };
+  const Record& record = table.record;
+  return is_outrun(record.primary) && is_outrun(record.backup.value_or(record.primary));
 }
 
 uint64_t first_free_epoch(const Table& table, uint64_t claimant) {

@@ -21,8 +21,10 @@ inline constexpr Duration kBackingLasts = 400ms;
 
 // By those that this machine has heard since its start, in whatever life. It takes both other
 // seats, or for a cold start the record's holders and an arbiter that has not been seen to have
-// gone back. journal/a-cold-start-without-the-third-seat.md
+// gone back, nor shows that they have. journal/a-cold-start-without-the-third-seat.md
 Memory memory_by_hearing(const Table& table, bool arbiter_agrees);
+// None of the record's replicas remembers the last writes to it, so their disks have been put back.
+bool replicas_are_outrun(const Table& table);
 // The least epoch that no seat is known to have promised to anybody but that claimant.
 uint64_t first_free_epoch(const Table& table, uint64_t claimant);
 
