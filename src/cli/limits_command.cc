@@ -26,7 +26,6 @@ uint64_t value_now(const Json& status, guest::Limit limit) {
   return given(status.at("limits").at(row.name)) / row.unit;
 }
 
-// Returns once the change would survive a failover, in whatever mode.
 void make(const config::Config& config, const std::vector<LimitChange>& changes) {
   for (const LimitChange& change : changes) ask(config, change.command());
   wait_on_primary(config, "The guest has not taken the new limit yet: see the status.",
@@ -35,8 +34,6 @@ void make(const config::Config& config, const std::vector<LimitChange>& changes)
                       return value_now(status, change.limit) == change.value;
                     });
                   });
-  wait_for_backups_copy(config,
-                        "The backup may not have the new limit yet: give the command again.");
 }
 
 void run(Target target, const Options& options) {
@@ -65,7 +62,8 @@ void run(Target target, const Options& options) {
     std::vector<LimitChange> changes;
     changes.reserve(wanted.size());
     for (auto [limit, value] : wanted) changes.push_back({limit, value});
-    make(config, changes);
+    give_for_good(config, "The backup may not have the new limit yet: give the command again.",
+                  [&] { make(config, changes); });
     status = ask(config, "status");
   }
   if (options.as_json) return fmt::print("{}\n", status.at("limits").dump());

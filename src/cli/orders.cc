@@ -1,6 +1,7 @@
 #include "cli/orders.h"
 
 #include <thread>
+#include <utility>
 
 #include "daemon/admin/deploy_json.h"
 
@@ -34,10 +35,10 @@ Json run_trial(const config::Config& config, const replica::DeployOrder& order,
   return report;
 }
 
-void wait_for_backups_copy(const config::Config& config, const char* failure) {
+static Json wait_for_backups_copy(const config::Config& config, const char* failure) {
   // The next checkpoint to be confirmed may have been cut before the change.
   const uint64_t enough = ask(config, "status").at("checkpoints_total").get<uint64_t>() + 2;
-  wait_on_primary(config, failure, [&](const Json& status) {
+  return wait_on_primary(config, failure, [&](const Json& status) {
     if (status.value("has_unsaved_order", false)) return false;
     if (status.at("backup").is_null() || status.at("checkpoints_total") >= enough) return true;
     try {
@@ -47,6 +48,16 @@ void wait_for_backups_copy(const config::Config& config, const char* failure) {
     }
     return false;
   });
+}
+
+// In a later epoch this machine may be the primary again, with a state that never had the order.
+void give_for_good(const config::Config& config, const char* failure,
+                   const std::function<void()>& give) {
+  for (Json epoch = ask(config, "status").at("epoch");;) {
+    give();
+    const Json now = wait_for_backups_copy(config, failure).at("epoch");
+    if (std::exchange(epoch, now) == now) return;
+  }
 }
 
 }  // namespace abreast::cli

@@ -10,9 +10,10 @@ namespace abreast::cli {
 // The first gives the status of which the condition held.
 nlohmann::json wait_on_primary(const config::Config& config, const char* failure,
                                const std::function<bool(const nlohmann::json& status)>& holds);
-// Until all that the guest has done so far would survive a failover, in whatever mode, and with
-// storage its orders would survive a power cut.
-void wait_for_backups_copy(const config::Config& config, const char* failure);
+// Calls `give`, which waits until the guest has taken an order, and may be repeated. It returns
+// once that would survive a failover, in whatever mode, and with storage a power cut.
+void give_for_good(const config::Config& config, const char* failure,
+                   const std::function<void()>& give);
 // Orders a deploy or a rehearsal, and gives the primary's last report of it.
 nlohmann::json run_trial(const config::Config& config, const replica::DeployOrder& order,
                          const std::function<void(const std::string&)>& on_stage);

@@ -70,9 +70,10 @@ void run(const config::Config& config, const Options& options) {
   if (!options.skips_rehearsal && !was_given(config, order)) refuse_if_harmful(config, order);
   std::string outcome;
   try {
-    wait_on_primary(config, "The guest has not taken the signal.",
-                    [&](const nlohmann::json&) { return (outcome = give()) != "waiting"; });
-    if (outcome == "given") wait_for_backups_copy(config, "The backup may not have the signal.");
+    give_for_good(config, "The backup may not have the signal.", [&] {
+      wait_on_primary(config, "The guest has not taken the signal.",
+                      [&](const nlohmann::json&) { return (outcome = give()) != "waiting"; });
+    });
   } catch (const Error& error) {
     throw Error(
         fmt::format("{} To be sure that the server gets it exactly once, run `abreast signal {} "

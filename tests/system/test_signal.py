@@ -3,8 +3,12 @@
 import hashlib
 import os
 import shutil
+import socket
+import socketserver
 import ssl
 import tempfile
+import threading
+from pathlib import Path
 
 from lab.gateways import Site
 from lab.layout import Layout
@@ -131,6 +135,35 @@ class Signal(ServerTest):
             self.assertEqual(reloads(self.secure_connection(lab, second)), 1)
             self.assertEqual(signal("primary", "SIGHUP").returncode, 0)
             lab.wait_for("another reload", lambda _: reloads(idle) == 2)
+
+    def test_one_that_was_lost_with_the_primarys_place_is_given_again(self):
+        """To the command, its machine takes the signal, loses that state, and wins its place back."""
+        handle = "import signal; heard = []; signal.signal(1, lambda n, _: heard.append(n))"
+        lab = self.start_server([*obliging.COMMAND[:-1], handle + obliging.SERVER], storage=None)
+        wait_steady(lab)
+        primary, lost = lab.status()["primary"], []
+        path = Path(lab.layout.admin_socket(primary))
+        real = path.rename(path.with_name("real"))
+        self.addCleanup(real.rename, path)
+
+        class Forgetful(socketserver.StreamRequestHandler):
+            def handle(self):
+                if (command := self.rfile.readline()).startswith(b"signal") and not lost:
+                    lost.append(command)
+                    lab.switch_over()
+                    lab.switch_over()
+                    self.wfile.write(b'{"outcome": "given"}\n')
+                    return
+                with socket.socket(socket.AF_UNIX) as replica:
+                    replica.connect(str(real))
+                    replica.sendall(command)
+                    self.wfile.write(replica.makefile("rb").read())
+
+        server = self.enterContext(socketserver.ThreadingUnixStreamServer(str(path), Forgetful))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        self.assertIn("has been given", lab.output_of(primary, "signal", "HUP", "--unrehearsed"))
+        self.assertEqual((len(lost), ask(self.connect(lab, 30), "heard")), (1, [1]))
 
     @on_cores(4)
     def test_an_id_stands_for_one_signal_and_outlasts_a_restart(self):
