@@ -605,6 +605,19 @@ class FilesOfALonePrimary(DeployTest):
         lab.fault("restart")
         self.assertEqual(ask(client, "balance"), 900)
 
+    def test_one_that_it_cannot_keep_a_copy_of_answers_only_once_a_twin_has_it(self):
+        command = self.own_python()
+        lab = self.start_lab(guest=command)
+        lab.kill("b")
+        shutil.rmtree(sets := lab.state_folder("a") / "files")
+        sets.touch()
+        self.updated_python().replace(command[0])
+        lab.abreast("a", "restart", "--yes", "--timeout", "3")
+        lab.wait_for("the note", lambda now: "cannot be given the server's program" in now["machines"]["a"]["note"])
+        self.assertFalse(lab.status()["serving"])
+        lab.restart(30)
+        self.open_account(lab)
+
     def test_machines_that_have_not_had_that_update_are_sent_it(self):
         """With no keeper, nothing could be answered if they refused to join."""
         command = self.own_python()

@@ -96,7 +96,8 @@ void give_sets(Talk talk, const std::vector<std::string>& sets) {
     talk.say(name_in(set));
     if (talk.hear_text() == kLacking) {
       const std::optional<launch::GuestFiles> files = machines_file_store().find(name_in(set));
-      if (!files) throw Error(fmt::format("This machine's copy, in {}, is damaged.", set));
+      if (!files)
+        throw Error(fmt::format("This machine's copy, in {}, is missing or damaged.", set));
       say_files(talk, *files);
     }
     if (const std::string failure = talk.hear_text(); failure != kKept)

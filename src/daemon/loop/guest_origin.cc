@@ -66,7 +66,7 @@ void GuestOrigin::start(std::optional<launch::GuestProcess>& guest,
   }
   keep(files);
   held_ = name_.empty() ? Descriptor() : store_.hold(name_);
-  kept_folder_ = has_kept_files() ? folder() : "";
+  folder_ = name_.empty() ? "" : store_.folder_of(name_).string();
 }
 
 void GuestOrigin::start_only_from(const std::string& name,

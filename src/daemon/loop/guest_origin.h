@@ -47,9 +47,7 @@ class GuestOrigin {
 
   // The name of the present guest's set, and where it is kept. Nothing if its files are not known.
   const std::string& name() const { return name_; }
-  std::string folder() const { return name_.empty() ? "" : store_.folder_of(name_).string(); }
-  // See DeployPort::guest_files().
-  const std::string& kept_folder() const { return kept_folder_; }
+  const std::string& folder() const { return folder_; }
   // Gives sentences for the status. It looks at the disk, and any thread may call it at any time.
   std::function<std::vector<std::string>()> adviser() const;
   const std::shared_ptr<launch::UpdateWatch>& updates() const { return updates_; }
@@ -69,7 +67,7 @@ class GuestOrigin {
   // Of the present guest.
   std::string name_;
   Descriptor held_;  // its set
-  std::string kept_folder_;
+  std::string folder_;
   bool is_of_copies_ = false;
   bool has_started_ = false;
   std::optional<std::string> not_kept_;

@@ -167,7 +167,7 @@ class RealEnvironment final : public SeatEnvironment {
 
   const replica::Release& guest_release() const override { return guests_.release(); }
   bool forget_release() override { return guests_.forget_release(); }
-  const std::string& guest_files() const override { return guests_.origin().kept_folder(); }
+  const std::string& guest_files() const override { return guests_.origin().folder(); }
   void give_files(const std::string& address, const std::vector<std::string>& sets) override {
     courier().give(seat_lines().address_to_call(address), sets, upkeep().credentials());
   }

@@ -48,7 +48,8 @@ class DeployPort {
   // The next start_guest() is of the configuration's command. Says whether that is a change.
   virtual bool forget_release() { return false; }
 
-  // As Fingerprint::files, but empty if this machine has no copy of them that it could give.
+  // As Fingerprint::files, though this machine may have no copy to give. Empty if they aren't
+  // known.
   virtual const std::string& guest_files() const {
     static const std::string none;
     return none;
