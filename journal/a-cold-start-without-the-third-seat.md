@@ -41,6 +41,8 @@ Each answer is on two machines. An old state can serve only if **one of the two 
   and as wide as it was with etcd's notices, but an outage of etcd no longer widens it. To close it, each answer would have to wait for a third sync.
 - **If the other has its disk, and says that it can't load it,** and only the two had the answer, the first must have gone back by less than 0.5 s.
 
+If both go back and the third seat is silent, [etcd shows it](an-operators-word-is-for-one-state.md) from about 8 s on.
+
 `abreast serve-alone` gives that up: its answers are on one machine, and only etcd's record says so. If that machine is silent while etcd is wiped or put back, the other two go on without those answers.
 
 ## Cost

@@ -7,6 +7,8 @@ It compared the tests of `bcdbb459` with those of `3521a23c`. Code is under `src
 
 ## The code now does what a deleted test forbade
 
+Finds 1 to 3 have since [been fixed](an-operators-word-is-for-one-state.md), and 4 is a limit with a test.
+
 ### 1. A stale replica serves by itself beside two empty machines
 
 **An old state, in silence.** Fairly sure.

@@ -21,6 +21,8 @@ The question was whether each item is a *limit*. It is a bug instead if an ordin
 
 So "none is known to lose data" is not yet true.
 
+Since then [the reverted primary](a-keeper-knows-its-sender.md) has been fixed, and [what this says of two disks and of `serve-alone`](an-operators-word-is-for-one-state.md) has been done.
+
 ## The bugs
 
 **A lone primary that is reverted by a very short time.** A machine finds out only if it is echoed a round that it never sent (`acquaintances.cc:31`). The round rises with an echo, and words go every 20 ms, so about 40 ms can be undone unseen. Answers leave in that time.

@@ -54,7 +54,7 @@ The two deadlocks:
 After a revival or `serve-alone`, the other two seats know of it only by etcd, until they hear that machine. If etcd goes back meanwhile they go on, and no rule can stop that: to them it is a primary that has died.
 The simulator met it in 2 of 7,500 seeds, once its hasty operator revived a primary that was only cut off. That is now a counted limit. Outside testing met it with `serve-alone`.
 There the machine that returned took the others' record for a later one of its own history, or waited without a word. It can tell, since it has seated nobody, and so nobody can have followed it. It now keeps its state and says what to do.
-If it has begun a later epoch than theirs, they still take its record for a later one of their history. The command's question warns of that.
+If it has begun a later epoch than theirs, [they now keep theirs](an-operators-word-is-for-one-state.md).
 
 ## Fresh seeds
 
@@ -62,7 +62,7 @@ The machine was shared, so the aim of 200,000 was missed. At `93f72c00` 14,500 r
 
 | seed | what happened |
 |---|---|
-| 12000669 | **Lost answers.** An operator revives a primary that is cut off, which leaves one seat. Its disk is put back before it has seated anybody. It then serves that older state as the revival, though it hears two machines that have a later one |
+| 12000669 | **Lost answers.** An operator revives a primary that is cut off, which leaves one seat. Its disk is put back before it has seated anybody. It then serves that older state as the revival, though it hears two machines that have a later one. [Fixed](an-operators-word-is-for-one-state.md) |
 | 12004972 | An offer of window is taken back. It was not compared with [bug 217](bug-217-a-new-backup-took-back-some-window.md) |
 | 11000085 | Without storage, the backup is killed and the arbiter goes back. The primary is voted for, and yet never puts its record back. Not traced |
 
