@@ -4,8 +4,8 @@
 
 **Cause,** from the trace and from reading. A living replica needs no vote if both other seats are vacant. The restarted primary's is. The spare's is not, since the record lists its ID, and yet it can't vote.
 
-**Open.** A seat whose machine is heard, and has never sworn, could count as vacant. That changes a rule of voting, and should go into the model first.
+**Fix.** To a backup, the third seat counts as vacant while its machine is heard and has not sworn. It has held nothing and helped nobody, and with the primary's seat gone no epoch can begin without the backup. The Spin model doesn't have this rule.
 
-**Test.** [newcomer_left_unseated](../tests/sim/scripts/newcomer_left_unseated/1.script), which is expected to fail.
+**Test.** [newcomer_left_unseated](../tests/sim/scripts/newcomer_left_unseated/1.script).
 
 Found by: a seed of the gate.

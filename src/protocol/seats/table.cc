@@ -23,9 +23,17 @@ bool Table::is_vacant(const Seat& seat) const {
          in_step(acquaintances.with_id(seat.id)) == nullptr;
 }
 
+// A newcomer that has yet to swear has held nothing and helped nobody. Once the primary's seat is
+// vacant it never will, until the backup has taken over.
 bool Table::all_others_are_vacant() const {
-  return std::ranges::all_of(record.seats,
-                             [&](const Seat& seat) { return is_own(seat) || is_vacant(seat); });
+  const auto is_untaken = [&](const Seat& seat) {
+    const Word* word = in_step(acquaintances.with_id(seat.id));
+    return own.stance.place == Place::kBackup && seat.name != record.primary.name &&
+           word != nullptr && word->stance.is_seated == 0 && word->stock.tail.is_empty();
+  };
+  return std::ranges::all_of(record.seats, [&](const Seat& seat) {
+    return is_own(seat) || is_vacant(seat) || is_untaken(seat);
+  });
 }
 
 bool Table::has_heard(const std::string& name) const {
