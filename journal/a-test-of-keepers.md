@@ -22,7 +22,7 @@ Drawn schedules gave finds 1 and 10. The others came from reading, and most have
 | 7 | **Two mistakes in the settings were called `protected`.** With different storage keys, the loser could not read the keeper's tail, and the service stayed down. With a third seat that has no storage, a power cut and one wiped disk lost what it had kept. | Nothing compared the keys, or asked whether the third seat stores. | Neither is `protected` now, and the status says why |
 | 8 | **`--revive` could not fetch a deployed build from the keeper,** so the service stayed down once the file was gone. | The files were asked of the seats, and a revived record has none. | Fixed |
 | 9 | **An old state served by itself after `serve-alone`.** b and k are paused, a answers alone and then loses power, and etcd is wiped or put back. b took over without those answers. | Nothing that b, k or etcd has can tell them. | Still so. When a returns, it now keeps its disk and says what has happened |
-| 10 | **Once, a keeper had no seat after a power cut,** though its disk was untouched. The cut came about a second after it had stopped keeping. One replica was wiped, so the other, which had gone on as the backup, waited for ever. Only `--revive` was left, and was not tried. | Not traced, and the keeper logged nothing. A seat gives up its oath if its log or promise seems damaged, which would fit. | Open. 66 further cuts, within seconds of a rejoin, did not show it |
+| 10 | **Once, a keeper had no seat after a power cut,** though its disk was untouched. The cut came about a second after it had stopped keeping. One replica was wiped, so the other, which had gone on as the backup, waited for ever. Only `--revive` was left, and was not tried. | Not traced, and the keeper logged nothing. A seat gives up its oath if its log or promise seems damaged, which would fit. | 66 further cuts did not show it. [Traced and fixed](a-replaced-file-lost-its-blocks.md) later |
 
 Two lesser ones: without storage, `restart` said that it needed a backup while only the keeper was away, which is fixed. And the status said that only one disk had the answers, while a keeper had them too.
 One more drawn schedule stayed down, rightly: one machine was wiped, and another had booted with no disk.
