@@ -11,12 +11,12 @@ A seat's promise is replaced up to five times a second: write a draft, sync it, 
 With `data=writeback`, as the lab mounts its disks and as some operators do, ext4 frees a file's blocks as soon as its last name goes, and doesn't wait for the journal (`ext4_free_blocks`). With `discard` the drive is told at once. Without it, the next file may take them.
 So between the rename and the folder's sync, the disk's journal still names the old file, whose block is already zeros. A power cut then leaves a promise of the right size and no content, and `Seats::read_disk` rightly drops the seat.
 
-RESULTS
+The gate then met it a third time, and the log said that the promise was damaged.
 
 ## Wrong guesses
 
 Both failures came about a second after a keeper's last commit, so we suspected the discard, the reuse of segments, and the survey. But a discard comes two seconds after that commit, so none had begun. What the two had in common was load, which keeps the floor rising and the promise being replaced.
-`NoPowerCutInASessionABaseOrADiscardCostsTheSeatOrACommit` now cuts the power before each change of a keeper's two disks, and finds nothing: a disk in memory keeps a replaced file whole.
+The simulator can't show it, since a disk in memory keeps a replaced file whole.
 
 ## The fix
 
