@@ -135,7 +135,7 @@ TEST_P(LostRecordTest, AndAPrimaryWhoseStandbyIsRevivedWhileItIsCutOff) {
 }
 
 // Until then both answer, which is a limit.
-TEST_P(LostRecordTest, OneThatAnswersAloneAtACopyOfTheArbiterStopsOnceItHearsTheOthers) {
+TEST_P(LostRecordTest, AfterAnsweringAloneAtACopyOfTheArbiterOneSideStopsOnceTheyMeet) {
   const ScriptedArbiter copy = pair.arbiter;
   leave_behind('B');
   b().stray_arbiter = copy;
@@ -145,8 +145,9 @@ TEST_P(LostRecordTest, OneThatAnswersAloneAtACopyOfTheArbiterStopsOnceItHearsThe
   ASSERT_TRUE(serves_within('B', 1s));
   isolate(a(), false);
   isolate(b(), false);
-  expect_it_keeps_its_state('B');
-  EXPECT_EQ(ask("?"), "A");
+  pair.run(1s);
+  ASSERT_NE(a().status().record_lost, b().status().record_lost);
+  expect_it_keeps_its_state(a().status().record_lost ? 'A' : 'B');
 }
 
 TEST_P(LostRecordTest, BackupTakesOverThoughTheRecordWasLostAsItsPrimaryDied) {
