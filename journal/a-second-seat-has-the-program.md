@@ -44,6 +44,6 @@ To copy each inside `open` would stop the server for as long as the tail takes t
 The test shows what is lost: the other two serve, with all that clients were told, and reads of that descriptor give `EIO` until the file is installed.
 
 **A machine that can't follow the loader,** for lack of `ptrace`, doesn't know its files, and its answers don't wait. Its status says so, and it refuses a deploy.
-One that knows them and only can't keep a copy was at first let off too. But a restart could take up an update that no other machine had, so its answers now wait for a twin, or for a keeper that has that set already.
+One that knows them and only can't keep a copy was at first let off too. But a new service could start from a program that no other machine had, so its answers now wait for a twin, or for a keeper that has that set already.
 
 **Test.** `FilesOfALonePrimary` in [test_deploy.py](../tests/system/test_deploy.py). The simulator's wiped disks now lose their builds, nobody copies any, each accepted build must be on two machines, and `build_stays_on_primary` is caught.

@@ -605,14 +605,17 @@ class FilesOfALonePrimary(DeployTest):
         lab.fault("restart")
         self.assertEqual(ask(client, "balance"), 900)
 
-    def test_one_that_it_cannot_keep_a_copy_of_answers_only_once_a_twin_has_it(self):
+    def test_a_program_that_it_cannot_keep_a_copy_of_answers_only_once_a_twin_has_it(self):
         command = self.own_python()
-        lab = self.start_lab(guest=command)
-        lab.kill("b")
+        lab = self.start_lab(guest=command, storage="none")
         shutil.rmtree(sets := lab.state_folder("a") / "files")
         sets.touch()
+        lab.run_on("a", ["sync", "--file-system", lab.layout.state_folder("a")])
+        lab.fault("kill a,b,k")
         self.updated_python().replace(command[0])
-        lab.abreast("a", "restart", "--yes", "--timeout", "3")
+        with State.edit(lab.layout) as state:
+            power.restart(state, ["a", "k"])
+        lab.wait_for("a new service", lambda _: lab.abreast("a", "create", "--discard-state", "--yes").returncode == 0, 30)
         lab.wait_for("the note", lambda now: "cannot be given the server's program" in now["machines"]["a"]["note"])
         self.assertFalse(lab.status()["serving"])
         lab.restart(30)

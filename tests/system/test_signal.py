@@ -162,7 +162,7 @@ class Signal(ServerTest):
         server = self.enterContext(socketserver.ThreadingUnixStreamServer(str(path), Forgetful))
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.shutdown)
-        self.assertIn("has been given", lab.output_of(primary, "signal", "HUP", "--unrehearsed"))
+        self.assertIn("has been given", reload(lab, "--unrehearsed").stdout)
         self.assertEqual((len(lost), ask(self.connect(lab, 30), "heard")), (1, [1]))
 
     @on_cores(4)
