@@ -615,7 +615,8 @@ class FilesOfALonePrimary(DeployTest):
         self.updated_python().replace(command[0])
         with State.edit(lab.layout) as state:
             power.restart(state, ["a", "k"])
-        lab.wait_for("a new service", lambda _: lab.abreast("a", "create", "--discard-state", "--yes").returncode == 0, 30)
+        create = ("a", "create", "--discard-state", "--yes")
+        lab.wait_for("a new service", lambda _: lab.abreast(*create).returncode == 0, 30)
         lab.wait_for("the note", lambda now: "cannot be given the server's program" in now["machines"]["a"]["note"])
         self.assertFalse(lab.status()["serving"])
         lab.restart(30)
