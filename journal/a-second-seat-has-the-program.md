@@ -43,7 +43,11 @@ Each giving names the present set before the next, so eight deploys that fail ca
 To copy each inside `open` would stop the server for as long as the tail takes to carry it, in every failover, though the other machines nearly always have the file: that trades P3 for an operator's mistake. And such a file is the machine's (rule 23), so the next `open` would fail there anyway.
 The test shows what is lost: the other two serve, with all that clients were told, and reads of that descriptor give `EIO` until the file is installed.
 
-**A machine that can't follow the loader,** for lack of `ptrace`, doesn't know its files, and its answers don't wait. Its status says so, and it refuses a deploy.
+## A machine that doesn't know its files
+
+One that couldn't follow the loader, for lack of `ptrace`, was at first let off: its answers didn't wait, and its status said so. That left the loss open there, so now it starts no guest.
+The files could be guessed from `/proc/PID/maps`, but that lacks the loader's cache and the names that it asked for, and a machine without `ptrace` couldn't start from copies anyway. The package's unit always had it.
+
 One that knows them and only can't keep a copy was at first let off too. But a new service could start from a program that no other machine had, so its answers now wait for a twin, or for a keeper that has that set already.
 
 **Test.** `FilesOfALonePrimary` in [test_deploy.py](../tests/system/test_deploy.py). The simulator's wiped disks now lose their builds, nobody copies any, each accepted build must be on two machines, and `build_stays_on_primary` is caught.

@@ -106,6 +106,12 @@ class BadSetUps(SystemTest):
         result = lab.abreast("a", "run", wrapper=["setpriv", "--bounding-set=-net_raw"])
         self.assert_refused(result, "CAP_NET_RAW|privilege|root")
 
+    def test_a_machine_that_cannot_learn_the_servers_files_serves_nothing(self):
+        """No second machine could be given them, so the state would be lost with this one (P8)."""
+        lab = self.start_lab(unstarted=True)
+        result = lab.abreast("a", "run", wrapper=["timeout", "20", "setpriv", "--bounding-set=-sys_ptrace"])
+        self.assert_refused(result, "needs ptrace.*CAP_SYS_PTRACE")
+
     def refuse_twin(self, change_command):
         """Machine b comes back with another guest. It is turned away, and no client is harmed."""
         lab = self.start_lab()

@@ -109,11 +109,15 @@ class Doctor(SystemTest):
         self.assertIn("cannot create fifo", report["server_output"])
 
     def test_missing_privileges(self):
-        wrapper = ["setpriv", "--bounding-set=-net_raw,-perfmon,-sys_admin,-sys_ptrace"]
+        wrapper = ["setpriv", "--bounding-set=-net_raw,-perfmon,-sys_admin"]
         report, obstacles = self.examine("--", FILE_SERVER, wrapper=wrapper)
         self.assertEqual(list(obstacles), ["packets"])
         grades = {one["check"]: one["grade"] for one in report["machine"]["findings"]}
-        self.assertEqual((grades["write tracking"], grades["fault log"]), ("warning", "warning"))
+        self.assertEqual(grades["fault log"], "warning")
+
+    def test_a_machine_without_ptrace_is_unfit(self):
+        _, obstacles = self.examine("--", FILE_SERVER, wrapper=["setpriv", "--bounding-set=-sys_ptrace"])
+        self.assertIn("needs ptrace", obstacles["guests"])
 
     def test_the_fault_log_works_as_packaged_on_debians_kernel(self):
         unit = (Path(__file__).parents[2] / "packaging/debian/abreast.service").read_text()

@@ -41,7 +41,7 @@ void check_tracking(const launch::GuestProcess& guest, Findings& findings) {
           : "userfaultfd write protection and PAGEMAP_SCAN work.",
       Grade::kWarning,
       "Each checkpoint will compare the whole image, which suits only small guests. Use Linux 6.7 "
-      "or later, and give abreast CAP_SYS_PTRACE.",
+      "or later.",
       [&] {
         checkpoint::PageList pages;
         dirty::WriteProtection protection(guest, 0, unmaps);
@@ -62,7 +62,9 @@ void check_guests(const Plan& plan, Findings& findings) {
   std::optional<Trial> trial;
   findings.push_back(try_out(
       "guests", "A guest starts as its user, and its system calls are trapped.", Grade::kObstacle,
-      "A guest needs Linux 5.11 or later, and abreast needs CAP_SETUID and CAP_SETGID.", [&] {
+      "A guest needs Linux 5.11 or later, and abreast needs CAP_SETUID, CAP_SETGID and "
+      "CAP_SYS_PTRACE.",
+      [&] {
         if (trial.emplace(options, plan.patience).alive()) return;
         std::string output = trial->end_of_output();
         throw Error("The runtime could not start. " + output.substr(0, output.find('\n')));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "daemon/loop/file_courier.h"
 
 namespace abreast::daemon {
@@ -86,8 +87,7 @@ void GuestOrigin::secure_files() const {
 void GuestOrigin::keep(const launch::GuestFiles& files) {
   not_kept_.reset();
   try {
-    if (files.empty())
-      throw Error("Cannot follow the guest's loader, which needs ptrace and CAP_SYS_PTRACE.");
+    if (files.empty()) throw Error("The guest's loader has failed.");
     if (!is_of_copies_) store_.keep(name_, files);
   } catch (const Error& error) {
     not_kept_ = fmt::format(
@@ -99,6 +99,7 @@ void GuestOrigin::keep(const launch::GuestFiles& files) {
 
 // Until now, there may have been no files because the loader has failed, and says so itself.
 void GuestOrigin::on_started() {
+  ABREAST_CHECK(!name_.empty());  // or FileCopies would take it that there are none to give
   needs_disks_ = false;
   tried_.clear();
   if (not_kept_) spdlog::warn(*not_kept_);

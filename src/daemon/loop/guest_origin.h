@@ -45,7 +45,7 @@ class GuestOrigin {
     if (!std::exchange(has_started_, true)) on_started();
   }
 
-  // The name of the present guest's set, and where it is kept. Nothing if its files are not known.
+  // The name of the present guest's set, and where it is kept. Nothing if its loader has failed.
   const std::string& name() const { return name_; }
   const std::string& folder() const { return folder_; }
   // Gives sentences for the status. It looks at the disk, and any thread may call it at any time.

@@ -120,7 +120,7 @@ GuestFiles Loading::follow(const Tracee& child, pid_t pid) {
     const bool is_loaded = ends_loading(*call);
     if (is_loaded || number == SYS_exit_group) {
       child.let_go();
-      return is_loaded && has_all_files_ ? std::move(files_) : GuestFiles{};
+      return is_loaded ? std::move(files_) : GuestFiles{};
     }
     if (number == SYS_mmap) {
       place_mapping(child, *call);
@@ -165,17 +165,13 @@ void Loading::note_opened(const Tracee& child, pid_t pid, const Registers& call)
   const long fd = child.finish_call(call);
   if (fd < 0) return;
   cache_fd_ = is_cache(path) ? fd : -1;
-  try {
-    const Descriptor file =
-        open_to_read("/proc/" + std::to_string(pid) + "/fd/" + std::to_string(fd));
-    struct stat status {};
-    or_throw(fstat(file.get(), &status), "read " + path);
-    const auto [first, is_new] =
-        first_met_.try_emplace({status.st_dev, status.st_ino}, files_.size());
-    files_.push_back(is_new ? GuestFile(path, file) : GuestFile::link_to(first->second, path));
-  } catch (const Error&) {  // As without CAP_SYS_PTRACE. The guest can run all the same.
-    has_all_files_ = false;
-  }
+  const Descriptor file =
+      open_to_read("/proc/" + std::to_string(pid) + "/fd/" + std::to_string(fd));
+  struct stat status {};
+  or_throw(fstat(file.get(), &status), "read " + path);
+  const auto [first, is_new] =
+      first_met_.try_emplace({status.st_dev, status.st_ino}, files_.size());
+  files_.push_back(is_new ? GuestFile(path, file) : GuestFile::link_to(first->second, path));
 }
 
 void Loading::give_copy(const Tracee& child, Registers call) {

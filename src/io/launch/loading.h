@@ -26,7 +26,7 @@ class Loading {
   std::vector<int> inherited_fds() const;
 
   // The child must not have begun its exec. This returns once it has been let go, and gives all
-  // its files, or none if it could not be loaded or they could not be read.
+  // its files, or none if it could not be loaded. Throws Error if they could not be read.
   GuestFiles follow(const Tracee& child, pid_t pid);
 
  private:
@@ -43,7 +43,6 @@ class Loading {
 
   const bool is_of_copies_;
   GuestFiles files_;
-  bool has_all_files_ = true;
   bool has_opened_runtime_ = false;
   std::map<std::pair<dev_t, ino_t>, size_t> first_met_;  // places in `files_`
   Descriptor program_;

@@ -155,16 +155,24 @@ pid_t start_child(const Plan& plan) {
 
 // On a thread of its own, since vfork() holds the parent's until the exec. The child first says
 // who it is, and waits until `socket` is shut.
-GuestFiles follow_child(Loading& loading, const Descriptor& socket, bool must_follow) {
+//
+// No guest runs whose files aren't known. No second machine could be given those, and the state
+// would be of no use once this machine was gone.
+GuestFiles follow_child(Loading& loading, const Descriptor& socket) {
   pid_t pid = 0;
   if (TEMP_FAILURE_RETRY(read(socket.get(), &pid, sizeof pid)) != sizeof pid) return {};
-  const std::optional<Tracee> child = Tracee::seize(pid);
-  if (!child && must_follow) {
+  try {
+    const Tracee child = Tracee::seize(pid);
+    shutdown(socket.get(), SHUT_WR);
+    return loading.follow(child, pid);
+  } catch (const Error& error) {
     kill(pid, SIGKILL);
-    throw Error("Cannot start the guest from kept files: that needs ptrace, with CAP_SYS_PTRACE.");
+    waitpid(pid, nullptr, 0);
+    throw Error(std::string(error.what()) +
+                " Abreast needs ptrace to learn the server's program and libraries: give it "
+                "CAP_SYS_PTRACE, keep kernel.yama.ptrace_scope below 3, let no seccomp filter "
+                "refuse ptrace, and run it under no tracer that follows children.");
   }
-  shutdown(socket.get(), SHUT_WR);
-  return child ? loading.follow(*child, pid) : GuestFiles{};
 }
 
 }  // namespace
@@ -210,8 +218,7 @@ Spawned spawn(const GuestProcess::Options& options, const ProcessorMask& process
     if (fd >= 0) inherited.push_back(fd);
   }
   const int program_fd = loading.program_fd();
-  files =
-      std::async(std::launch::async, [&] { return follow_child(loading, to_child, is_of_copies); });
+  files = std::async(std::launch::async, [&] { return follow_child(loading, to_child); });
   pid_t pid = start_child(
       {.descriptors = {shared.volumes >= 0 ? shared.volumes : no_input.get(), options.log_fd,
                        options.log_fd, shared.control, shared.image, shared.wake,

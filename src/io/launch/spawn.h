@@ -18,14 +18,15 @@ struct SharedDescriptors {
 
 struct Spawned {
   pid_t pid;
-  GuestFiles files;  // none if its loader could not be followed, or has failed
+  GuestFiles files;  // none if its loader has failed
 };
 
 // A copy with a number that it can keep in the guest. Throws Error.
 Descriptor copy_for_guest(int fd);
 
 // `folder` is the process's real one, or empty for the current one.
-// Returns once the program and its libraries are loaded. Throws Error if it could not be executed.
+// Returns once the program and its libraries are loaded. Throws Error if it could not be executed,
+// or its loader could not be followed.
 Spawned spawn(const GuestProcess::Options& options, const ProcessorMask& processor,
               const SharedDescriptors& shared, const std::string& folder);
 

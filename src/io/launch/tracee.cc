@@ -24,9 +24,9 @@ long trace(int request, pid_t pid, uint64_t address, Data data) {
 
 }  // namespace
 
-std::optional<Tracee> Tracee::seize(pid_t pid) {
+Tracee Tracee::seize(pid_t pid) {
   const long options = PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL;
-  if (trace(PTRACE_SEIZE, pid, 0, options) < 0) return std::nullopt;
+  or_throw(trace(PTRACE_SEIZE, pid, 0, options), kAction);
   return Tracee(pid);
 }
 

@@ -16,8 +16,8 @@ class Tracee {
  public:
   using Registers = user_regs_struct;
 
-  // Nothing if it may not be traced, or is already. Unless it is let go, it dies with this thread.
-  static std::optional<Tracee> seize(pid_t pid);
+  // Throws Error if it may not be traced, or is already. Unless let go, it dies with this thread.
+  static Tracee seize(pid_t pid);
 
   // Each runs the child up to that point, and gives its registers, or nothing if it has ended.
   std::optional<Registers> run_to_exec() const;
