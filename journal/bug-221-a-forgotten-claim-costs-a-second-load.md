@@ -13,3 +13,6 @@ Three of 140,000 fresh seeds showed it again, with etcd emptied or put back. To 
 **The oracle** had been given an excuse that matched this bug and hid it: all of 80 seeds of its scripts passed. That is gone. The oracle now takes a machine that only holds its disk's state for no replica, since the simulator's operator never restores a record from disks.
 
 **Tests.** `ARecoveryWhoseClaimIsForgottenKeepsItsGuest` in [scripted_test.cc](../tests/sim/scripted_test.cc). `ForgottenClaim` in [test_late_disks.py](../tests/system/test_late_disks.py) shows the service's return on the real programs, and counted two loads before the fix.
+
+**That test raced once there were keepers.** A machine that gets no answer from etcd for 2 s makes way, so if the lab took longer than that to wipe etcd, the other machine rightly loaded too. That failed one run in CI, and one of two on a crowded machine.
+The test now pauses the other machine before the wipe, and still demands one load in all.

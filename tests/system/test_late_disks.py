@@ -33,6 +33,8 @@ class ForgottenClaim(PowerCutTest):
         relays = [WithoutWrites(lab, machine, 0) for machine in "ab"]
         self.boot(lab, *MEMBERS)
         lab.wait_for("the load", lambda _: "Loading the service" in logs(), SERVES_WITHIN_S)
+        # After 2 s without etcd the loader makes way, and the other would rightly load too.
+        lab.fault("pause b" if "Loading the service" in lab.log("a") else "pause a")
         lab.fault("wipe arbiter")
         for relay in relays:
             relay.loses = False
