@@ -15,11 +15,18 @@
 #include "guest/core/tracking.h"
 #include "guest/core/window.h"
 
+namespace {
+int holes_to_fill = 0;  // as the host does by reading them
+}
+
 extern "C" long abreast_system_call(long a, long b, long c, long d, long e, long f, long number) {
   // Which of the scavenger's calls goes deepest is the compiler's choice. This is the bad one.
   constexpr size_t kDeeperBytes = 256;
   if (number == SYS_fallocate) *static_cast<volatile char*>(alloca(kDeeperBytes)) = 0;
   const volatile long result = syscall(number, a, b, c, d, e, f);
+  if (number == SYS_fallocate && holes_to_fill-- > 0) {
+    memset(reinterpret_cast<void*>(abreast::guest::kWindowAddress + c), 0, d);
+  }
   return result;
 }
 
@@ -59,12 +66,16 @@ void* map_at(uintptr_t address, size_t bytes, int flags, int file = -1) {
               flags | MAP_FIXED_NOREPLACE, file, 0);
 }
 
-[[noreturn]] void scavenge_own_stack_at_every_depth() {
+void* map_image(size_t bytes) {
   dup2(memfd_create("image", 0), kImageFd);
-  if (ftruncate(kImageFd, kStackBytes) != 0) _exit(1);
-  void* stack = map_at(kWindowAddress, kStackBytes, MAP_SHARED, kImageFd);
+  if (ftruncate(kImageFd, static_cast<off_t>(bytes)) != 0) _exit(1);
   map_at(kMachineAddress, sizeof(Machine), MAP_PRIVATE | MAP_ANONYMOUS);
   map_at(kControlAddress, sizeof(Control), MAP_PRIVATE | MAP_ANONYMOUS);
+  return map_at(kWindowAddress, bytes, MAP_SHARED, kImageFd);
+}
+
+[[noreturn]] void scavenge_own_stack_at_every_depth() {
+  void* stack = map_image(kStackBytes);
   for (size_t depth = 0; depth < kPageBytes; depth += kFrameAlignment) {
     memset(stack, 0, kStackBytes);
     scavenger::add(kWindowAddress, kStackBytes);
@@ -83,6 +94,26 @@ void* map_at(uintptr_t address, size_t bytes, int flags, int file = -1) {
 
 TEST(Scavenger, FreesAStackThatWasUsedBeforeButForThePartThatItRunsOn) {
   EXPECT_EXIT(scavenge_own_stack_at_every_depth(), testing::ExitedWithCode(0), "");
+}
+
+// Eight pages are in use, and four are garbage. Exits with 0 if the image comes within the limit.
+[[noreturn]] void reclaim_while_a_hole_is_filled(size_t limit_pages) {
+  constexpr size_t kBytes = 12 * kPageBytes;
+  void* image = memset(map_image(kBytes), 0, kBytes);
+  memset(image, 'x', 8 * kPageBytes);
+  scavenger::add(kWindowAddress, kBytes);
+  holes_to_fill = 1;
+  const auto excess_bytes = [&] {
+    const size_t resident = window::resident_bytes();
+    return resident - std::min(resident, limit_pages * kPageBytes);
+  };
+  if (!scavenger::reclaim(excess_bytes)) _exit(2);
+  _exit(excess_bytes() == 0 ? 0 : 3);
+}
+
+TEST(Scavenger, APageThatIsFreedTwiceMakesRoomOnce) {
+  EXPECT_EXIT(reclaim_while_a_hole_is_filled(8), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(reclaim_while_a_hole_is_filled(6), testing::ExitedWithCode(2), "");
 }
 
 }  // namespace

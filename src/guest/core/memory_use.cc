@@ -22,8 +22,7 @@ uint64_t excess_with(size_t bytes) {
 
 bool has_memory_for(size_t bytes) {
   if (bytes > gauge(Limit::kMemory).limit) return false;
-  uint64_t excess = excess_with(bytes);
-  return excess == 0 || scavenger::reclaim(excess);
+  return scavenger::reclaim([bytes] { return excess_with(bytes); });
 }
 
 void after_release(size_t bytes) {

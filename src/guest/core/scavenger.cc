@@ -219,11 +219,17 @@ void hurry(size_t bytes) {
   scavenger->hurry(budget);
 }
 
-bool reclaim(size_t bytes) {
-  Budget budget{kMaxPagesInCall, window::whole_pages(bytes) / kPageBytes};
-  scavenger->hurry(budget);
-  scavenger->search_now(budget);
-  return budget.is_spent();
+// The host fills holes meanwhile, so a page can be freed twice. Only a new measure shows the gain.
+bool reclaim(const std::function<size_t()>& excess_bytes) {
+  Budget budget{.pages_to_look_at = kMaxPagesInCall};
+  while (budget.pages_to_look_at > 0) {
+    budget.pages_to_free = window::whole_pages(excess_bytes()) / kPageBytes;
+    if (budget.pages_to_free == 0) break;
+    scavenger->hurry(budget);
+    scavenger->search_now(budget);
+    if (!budget.is_spent()) return false;
+  }
+  return true;
 }
 
 }  // namespace abreast::guest::scavenger

@@ -7,6 +7,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 namespace abreast::guest::scavenger {
 
@@ -20,8 +21,8 @@ void assist(size_t bytes);
 // Frees up to that much now, of what was let go of lately, without waiting for it to be due.
 void hurry(size_t bytes);
 
-// The same, from wherever there may be garbage. Returns false only if there is certainly less: a
-// search that would take too long goes on in the background.
-bool reclaim(size_t bytes);
+// Frees garbage, wherever it may be, until `excess_bytes` gives 0. Returns false only if there is
+// certainly too little: a search that would take too long goes on in the background.
+bool reclaim(const std::function<size_t()>& excess_bytes);
 
 }  // namespace abreast::guest::scavenger
