@@ -7,6 +7,8 @@ namespace abreast::replica {
 
 // A machine that is there to join has dialled by then.
 constexpr Duration kJoinerComesWithin = 1s;
+// A loser loads so much of a keeper's log in about half a second.
+constexpr uint64_t kQuicklyLoadedBytes = 512 << 20;
 
 static bool keeps_up(const Saved& saved) {
   return saved.state == DiskHealth::kPrompt || saved.state == DiskHealth::kNone;
@@ -129,9 +131,18 @@ void Durability::keep_keeper(const Situation& situation) {
                           std::ranges::none_of(situation.seats, could_join);
   const bool no_joiner_comes =
       !situation.has_joiner &&
-      (is_awaited || clocks_.awake > joiner_expected_at_ + kJoinerComesWithin);
+      (is_awaited || (clocks_.awake > joiner_expected_at_ + kJoinerComesWithin &&
+                      !base_would_delay_loser(situation.seats)));
   const bool grows = keeper_.is_on() && (no_joiner_comes || is_half_stored_);
   if (std::exchange(grows_tail_, grows) != grows) environment_.grow_tail(grows);
+}
+
+// This machine may be the sick one. A loser that lives has the image already, and would have to
+// fetch the base too, since the commits lie between its parts.
+bool Durability::base_would_delay_loser(std::span<const OtherSeat> seats) const {
+  const store::KeptStatus& kept = keeper_.status();
+  return kept.image_bytes > kQuicklyLoadedBytes && kept.delivered_bytes < kQuicklyLoadedBytes &&
+         std::ranges::any_of(seats, &OtherSeat::hears_standby);
 }
 
 bool Durability::wants_keeper(const Situation& situation) {

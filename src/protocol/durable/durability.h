@@ -87,6 +87,7 @@ class Durability {
   static std::optional<DiskHealth> absence_of(const Saved& saved);
   uint64_t held_by(const Saved& saved, uint64_t by_guest) const;
   void keep_keeper(const Situation& situation);
+  bool base_would_delay_loser(std::span<const OtherSeat> seats) const;
   bool wants_keeper(const Situation& situation);
   bool awaits_joiner(std::span<const OtherSeat> seats) const;
   void await_disks();

@@ -235,6 +235,7 @@ void Seats::compose(const Standing& standing) {
   stance.stores = settings_.stores;
   stance.is_leaving = standing.is_leaving;
   stance.hears_replica = record_ && !replica::primary_is_lost(table());
+  stance.hears_standby = record_ && table().holder_of(Place::kStandby) != nullptr;
   // A pair without disks releases what no commit has, once the primary has heard its backup.
   if (stance.is_replica() && record_->backup && record_->disks.empty() &&
       table().holder_of(Place::kBackup) != nullptr)
@@ -507,6 +508,7 @@ void Seats::survey() {
       other.can_keep = theirs.can_write != 0;
       other.stores = theirs.stores != 0;
       other.is_leaving = theirs.is_leaving != 0;
+      other.hears_standby = other.is_heard && theirs.hears_standby != 0;
       other.tail = one->word->stock.tail;
       if (other.counts && theirs.claim.claimant == 0)
         backed_at_ = std::max(backed_at_, one->reached_at);

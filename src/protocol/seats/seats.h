@@ -37,6 +37,7 @@ struct OtherSeat {
   bool can_keep = false;  // its disk takes writes
   bool stores = false;
   bool is_leaving = false;
+  bool hears_standby = false;
   store::Holding tail;
 };
 

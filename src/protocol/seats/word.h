@@ -84,7 +84,8 @@ struct Stance {
   uint8_t hears_replica = 0;   // of its record, that is well
   uint8_t doubts_arbiter = 0;  // it has seen that go back, and no seat has backed it since
   uint8_t is_outrun = 0;       // the arbiter has had far more writes than it remembers
-  std::array<uint8_t, 3> unused{};
+  uint8_t hears_standby = 0;
+  std::array<uint8_t, 2> unused{};
 };
 
 // What it holds. A position of zeros is nothing.

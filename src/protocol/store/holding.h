@@ -102,6 +102,7 @@ struct KeptStatus {
   std::optional<uint64_t> bytes_since_anchor;
   // Likewise: a keeper has a commit of that epoch which this process has forgotten.
   std::optional<Term> forked_in;
+  uint64_t image_bytes = 0;  // once a tail has begun
 };
 
 // Where a commit is to be loaded from.

@@ -35,6 +35,7 @@ class Journal final : public checkpoint::Sink {
   // The log had that much before it began.
   void add_log_bytes(uint64_t bytes) { log_bytes_ += bytes; }
   uint64_t log_bytes() const { return log_bytes_; }
+  uint64_t image_bytes() const { return page_count_ * checkpoint::kPageBytes; }
   // What a log with a base may come to take.
   uint64_t most_whole_bytes() const;
   // A base is written though none is due, for as long as this is wanted.

@@ -149,6 +149,7 @@ void Journals::begin_tail(uint64_t log) {
 
 void Journals::tend_tail() {
   if (tail_) {
+    keeping_.publish_image_bytes(tail_->image_bytes());
     const TailSender::Known known = sender_.known();
     if (known.progress && !std::exchange(has_heard_keeper_, true))
       tail_->add_log_bytes(known.progress->began_with_bytes);

@@ -56,6 +56,7 @@ KeptStatus Keeping::kept_status() const {
   KeptStatus status = sender_.status();
   const std::lock_guard lock(mutex_);
   status.bytes_since_anchor = bytes_since_anchor_;
+  status.image_bytes = image_bytes_;
   return status;
 }
 

@@ -82,6 +82,7 @@ class Keeping {
   // The shadow is of another history from now on.
   void forget_pins();
   void publish_trail(std::vector<Position> way_back, std::optional<uint64_t> bytes_since_anchor);
+  void publish_image_bytes(uint64_t bytes) { image_bytes_ = bytes; }
   void keep_loaded_connections(Connections connections);
   void wake_node() const { setup_.wake_node(); }
 
@@ -104,6 +105,7 @@ class Keeping {
   uint64_t keeper_changes_ = 0;
   std::optional<Question> asked_;  // and these the sender's
   Time ask_again_at_{};
+  std::atomic<uint64_t> image_bytes_ = 0;
 
   mutable std::mutex mutex_;
   Pins pins_;
