@@ -128,6 +128,66 @@ TEST_F(ThrottledResync, TricklesAtOnceAndForAsLongAsClientsHaveABacklog) {
   EXPECT_LT(mebibytes_in(5s), 16);
 }
 
+// A lone primary saves in the middle of a resync's first pass, while the link is full.
+struct SavesBesideResync : testing::Test, Sink {
+  SavesBesideResync() {
+    near.peer = &far;
+    far.peer = &near;
+    near.is_full = true;
+    primary.write(0, Buffer(primary.live.size(), 1));
+    receiver.step(now);
+    while (sender.state() != ImageSender::State::kResyncCopying) sender.step(now += 1ms);
+  }
+
+  void keep_only(const Extents& /*extents*/) override {}
+  void note(PageNumber /*page*/, LineMask /*lines*/, std::span<const WordMask> /*words*/) override {
+  }
+  void commit() override {}
+  bool holds_shadow() const override { return false; }
+  Time step(Time /*now*/) override { return Time::max(); }
+
+  // Each has about 1 MiB. Says whether the guest is then to be slowed.
+  bool is_slowed_after_saves(size_t carried_bytes) {
+    for (int save = 0; save < 40; ++save) {
+      for (size_t page = 0; page < kPages; ++page) {
+        Buffer bytes(512);
+        std::ranges::generate(bytes, [&] { return static_cast<uint8_t>(random()); });
+        primary.write(page * kPageBytes, bytes);
+      }
+      sender.save();
+      sender.step(now += 20ms);
+      near.carry(carried_bytes);
+    }
+    EXPECT_GT(near.unsent_bytes(), 16U << 20);
+    bool is_outrun = false;
+    while (const auto news = sender.take_news()) is_outrun |= news->event == ImageEvent::kOutrun;
+    EXPECT_EQ(sender.effort().is_behind, is_outrun);
+    return is_outrun;
+  }
+
+  TestImage& with_sink(TestImage& image) {
+    image.set_sink(this);
+    return image;
+  }
+
+  std::mt19937 random{1};
+  TestImage primary{kPages};
+  TestImage backup{kPages};
+  TestLink near{20us};
+  TestLink far{20us};
+  ImageSender sender{{with_sink(primary), near, WorkerPool::alone(), 1}, PageHashKey{1}, 77, false};
+  ImageReceiver receiver{{backup, far, WorkerPool::alone(), 1}, true, nullptr};
+  Time now{1h};
+};
+
+TEST_F(SavesBesideResync, AJoinerThatReadsNothingSlowsNoGuest) {
+  EXPECT_FALSE(is_slowed_after_saves(0));
+}
+
+TEST_F(SavesBesideResync, AGuestThatTakesAllOfTheLinkIsSlowed) {
+  EXPECT_TRUE(is_slowed_after_saves(400 << 10));
+}
+
 TEST(Neighbours, DeferNothing) {
   TestPair pair(4, 20us);
   ASSERT_TRUE(pair.checkpoint());

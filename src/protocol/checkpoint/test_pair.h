@@ -77,7 +77,7 @@ class TestLink final : public ImageLink {
   void send(std::initializer_list<Bytes> message) override {
     Buffer& bytes = peer->messages.emplace_back();
     for (Bytes part : message) append(bytes, part);
-    sent_bytes_ += bytes.size();
+    (is_full ? unsent_bytes_ : sent_bytes_) += bytes.size();
   }
   void send_in_parallel(size_t stream, Bytes part) override {
     peer->parts_[stream].emplace_back(part.begin(), part.end());
@@ -88,7 +88,11 @@ class TestLink final : public ImageLink {
     sent_bytes_ += *window_bytes;
   }
   uint64_t sent_bytes() const override { return sent_bytes_; }
-  size_t unsent_bytes() const override { return 0; }
+  size_t unsent_bytes() const override { return unsent_bytes_; }
+  void carry(size_t bytes) {
+    sent_bytes_ += bytes;
+    unsent_bytes_ -= bytes;
+  }
   size_t undelivered_bytes() override { return 0; }
   bool would_await_window(size_t /*bytes*/) override { return window_is_full; }
   Duration least_round_trip() const override { return round_trip_; }
@@ -109,6 +113,7 @@ class TestLink final : public ImageLink {
 
   TestLink* peer = nullptr;
   std::deque<Buffer> messages;  // that have arrived
+  bool is_full = false;         // a message counts as unsent until carry()
   bool window_is_full = false;
   bool carries_windows = false;  // it counts each window as sent, as if an endless resync filled it
 
@@ -121,6 +126,7 @@ class TestLink final : public ImageLink {
 
   Duration round_trip_;
   size_t sent_bytes_ = 0;
+  size_t unsent_bytes_ = 0;
   std::array<std::deque<Buffer>, kParallelStreams> parts_;
   std::array<Buffer, kParallelStreams + 1> taken_;
   StreamSet awaited_;

@@ -50,6 +50,7 @@ class DurabilityTest : public testing::Test {
     void start_keeping(const std::string& address, const store::Term& /*term*/) override {
       if (std::exchange(keeper_address, address) != address) kept.kept = {};
     }
+    void grow_tail(bool is_wanted) override { grows = is_wanted; }
     void pin_anchor(const store::Position& at) override { anchor = at; }
     void pin_cleared(const store::Position& at) override { way_back = at; }
 
@@ -57,6 +58,7 @@ class DurabilityTest : public testing::Test {
     store::KeptStatus kept;
     store::Position anchor;
     store::Position way_back;
+    bool grows = false;
   };
   support::ScriptedPair pair{Settings{}};
   Machine machine{{.name = "A"}, 3, pair.arbiter, pair.now()};
@@ -83,6 +85,24 @@ TEST_F(DurabilityTest, ThePrimarysDiskAndAKeeperClearTheLesser) {
   EXPECT_EQ(run(), 80U);
   EXPECT_EQ(machine.way_back, commit(80));
   EXPECT_EQ(machine.anchor, store::Position{});
+}
+
+TEST_F(DurabilityTest, ALargeImageStaysOutOfAShortTailWhileTheLoserLives) {
+  seats[0].is_heard = false;
+  seats[1].hears_standby = true;
+  machine.kept.image_bytes = 4ULL << 30;
+  run(5s);
+  EXPECT_FALSE(machine.grows);
+  const auto grows_with = [&](auto& value, auto other) {
+    const auto before = std::exchange(value, other);
+    run();
+    value = before;
+    return machine.grows;
+  };
+  EXPECT_TRUE(grows_with(seats[1].hears_standby, false));
+  EXPECT_TRUE(grows_with(machine.kept.image_bytes, 100ULL << 20));
+  EXPECT_TRUE(grows_with(machine.kept.delivered_bytes, 1ULL << 30));
+  EXPECT_TRUE(grows_with(seats[0].is_leaving, true));
 }
 
 TEST_F(DurabilityTest, ACommitOfAnEarlierEpochCountsForNothing) {
