@@ -90,6 +90,7 @@ TEST_F(DurabilityTest, ThePrimarysDiskAndAKeeperClearTheLesser) {
 TEST_F(DurabilityTest, ALargeImageStaysOutOfAShortTailWhileTheLoserLives) {
   seats[0].is_heard = false;
   seats[1].hears_standby = true;
+  machine.stored.saved = machine.kept.kept = commit(100);
   machine.kept.image_bytes = 4ULL << 30;
   run(5s);
   EXPECT_FALSE(machine.grows);
