@@ -55,3 +55,8 @@ On 32 cores. None lost an answer or released a byte alone, as far as it came to 
 | | `main-deaths` 12, 2, cut short before its verdict | 0 | 1,272 | | |
 
 *Stolen* is the time that the cores waited for the host, beside the time that they ran.
+
+## What checks it
+
+`SavesBesideResync`, whose first test fails without the change, a test of `Durability`, and the four tests of `Churn`. **The simulator and the other system tests have yet to be run with these two changes.**
+No simulated image is large enough to reach the second, and only the runs above show that `hears_standby` arrives.
