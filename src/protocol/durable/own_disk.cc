@@ -73,7 +73,8 @@ store::Manifest OwnDisk::make_manifest(const store::Term& term, const Cut& cut,
                                     cut.stamp_ns,
                                     environment_.wall_clock_ns()},
                            .replaces_table = last_ticket_ == first_ticket_,
-                           .is_left_out = cut.may_be_dying != 0};
+                           .is_left_out = cut.may_be_dying != 0,
+                           .lineage = term.lineage};
   const auto event = history_.empty() ? std::nullopt : std::optional(history_.back());
   const bool witness_changed = std::exchange(was_unwitnessed_, is_unwitnessed_) != is_unwitnessed_;
   if (std::exchange(last_event_, event) != event || witness_changed || manifest.replaces_table) {

@@ -136,6 +136,7 @@ bool Backup::on_checkpoint_part(const Message& message) {
   // The first cut ends a joiner's long patience, and may overtake the first heartbeat.
   if (installer_.last_cut() == 0 && heartbeat_.sent_ns == 0)
     bears_silence_until_ = replica_.clocks.awake + replica_.settings.joiner_timeout();
+  if (installer_.last_cut() == 0) joined_at_ = cut->batch;
   installer_.on_cut(*cut);
   releaser_.on_cut();
   if (cut->last != 0) {

@@ -192,6 +192,7 @@ class Backup : public Role, private lockstep::Outlet {
   bool forgoes_checkpoints_ = false;
   std::optional<Record> exchange_asked_of_;  // what a switchover's swap expects
   Stance stance_ = Stance::kAgreeing;
+  uint64_t joined_at_ = 0;  // the batch of its first cut
 
   std::deque<uint64_t> passed_;  // the batches of the cuts whose checkpoints are yet to come
   bool has_clearance_ = false;

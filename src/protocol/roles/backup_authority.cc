@@ -22,7 +22,7 @@ constexpr Duration kSpareIsWarmAgainWithin = 20s;
 void Backup::keep_authority() {
   if (installer_.confirmed() > 0) {
     replica_.kept_guest.reset();
-    if (replica_.session->record().epoch == epoch_) replica_.session->note_installed();
+    if (replica_.session->record().epoch == epoch_) replica_.session->note_installed(joined_at_);
   }
   keep_session();
   if (unlike_twin_ && successor() == RoleName::kSpare) {

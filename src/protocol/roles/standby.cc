@@ -16,13 +16,16 @@ constexpr Duration kSpareIsGoneAfter = 3s;
 
 }  // namespace
 
-// Once a commit of the epoch has been cleared, a joiner's guest can win no vote, and none needs it.
+// Once a later commit than its first cut has been cleared, a joiner's guest can win no vote. None
+// needs it either, since a keeper's tail then reaches the joiner's shadow.
 bool Standby::has_place(const Replica& replica) {
   const ArbiterSession& session = replica.session.value();
   const Record& record = session.record();
-  const store::Position joined{record.restoration, record.epoch, 0};
+  const store::Position epoch_began{record.restoration, record.epoch, 0};
+  const bool has_joined = !record.backup && epoch_began.leads_to(session.state()) &&
+                          session.state() != record.end_of_epoch();
   return record.names(replica.self) ||
-         (!record.backup && session.state() == joined && replica.seats.table().floor() <= joined);
+         (has_joined && replica.seats.table().floor() <= session.state());
 }
 
 Standby::Standby(Replica& replica)

@@ -227,8 +227,8 @@ void ArbiterSession::distrust(Trust trust) {
 }
 
 // Its primary may yet clear commits without it.
-void ArbiterSession::note_installed() {
-  state_ = std::max(state_, store::Position{record_.restoration, record_.epoch, 0});
+void ArbiterSession::note_installed(uint64_t batch) {
+  state_ = std::max(state_, store::Position{record_.restoration, record_.epoch, batch});
 }
 
 void ArbiterSession::note_gone_back() {

@@ -60,8 +60,8 @@ class ArbiterSession {
 
   // The guest has all that was released through this, and is compared with commits by it.
   const store::Position& state() const { return state_; }
-  // A joiner's guest has been given a state of the record's epoch.
-  void note_installed();
+  // A joiner's guest has been given the checkpoint of that batch, in the record's epoch.
+  void note_installed(uint64_t batch);
   // This process has been put back to an earlier moment. It stays silent, and claims nothing.
   void note_gone_back();
   bool has_gone_back() const { return has_gone_back_; }

@@ -20,11 +20,15 @@ Keeping::Keeping(Setup setup)
 
 Keeping::~Keeping() { OPENSSL_cleanse(setup_.key.data(), setup_.key.size()); }
 
-// Another service's commits have the same positions.
 void Keeping::write_promise(const Promise& promise) {
   keeper_.write_promise(promise);
+  follow_lineage(promise.term.lineage);
+}
+
+// Another service's commits have the same positions.
+void Keeping::follow_lineage(uint64_t lineage) {
   std::unique_lock lock(mutex_);
-  if (std::exchange(pins_.lineage, promise.term.lineage) == promise.term.lineage) return;
+  if (std::exchange(pins_.lineage, lineage) == lineage) return;
   lock.unlock();
   forget_left_shadow();
 }
@@ -87,7 +91,9 @@ std::optional<Found> Keeping::keeper_found() const {
   return found_;
 }
 
+// A joiner has checkpoints before it has a seat, and so before its first promise.
 void Keeping::describe_checkpoint(const Manifest& manifest) {
+  if (manifest.lineage != 0) follow_lineage(manifest.lineage);
   if (setup_.store != nullptr) setup_.store->describe(manifest);
   sender_.describe(manifest);
 }

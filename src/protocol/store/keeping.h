@@ -73,7 +73,7 @@ class Keeping {
   struct Pins {
     Position cleared;
     Position anchor;
-    uint64_t lineage = 0;  // of the last promise
+    uint64_t lineage = 0;  // of the last promise or checkpoint
   };
   Store* store() const { return setup_.store; }
   TailSender& sender() { return sender_; }
@@ -90,6 +90,7 @@ class Keeping {
   using Question = std::pair<std::string, Holding>;  // of a survey
 
   void send(const std::string& address, Buffer message);
+  void follow_lineage(uint64_t lineage);
   uint64_t lineage() const;
   Time advance_survey(Time now);
 

@@ -64,6 +64,7 @@ struct Manifest {
   std::vector<Row> rows;
   std::vector<Reset> resets;  // new ones, or else all if it replaces the table
   bool is_left_out = false;   // the checkpoint is not to be saved
+  uint64_t lineage = 0;       // if it is known. It is not stored either
 };
 
 // What the disk holds of one lineage.
