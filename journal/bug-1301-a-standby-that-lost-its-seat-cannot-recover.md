@@ -12,6 +12,6 @@ Three sound machines are left, and nothing serves. The loser's status names `abr
 
 Not taken: to let the loser claim without a seat, on the votes of two. That is a second kind of claim, for a state that a seated machine has too.
 
-**Test.** [standby_lost_its_seat](../tests/sim/scripts/standby_lost_its_seat) has a script for each cause, and each failed before its fix. The Spin models have no joiner's guest, and are unchanged.
+**Test.** [standby_lost_its_seat](../tests/sim/scripts/standby_lost_its_seat) has a script for each cause, which failed before its fix, and a second seed of the gate. The Spin models have no joiner's guest, and are unchanged.
 
 Found by: a seed of the gate.
