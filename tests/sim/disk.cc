@@ -47,6 +47,20 @@ void Disk::check_loaded(Bytes live) {
                  "P7: {} loaded something else than its last checkpoint", host_.name());
 }
 
+void Disk::set_reverted(bool is_reverted) {
+  contents_.reverted_at = is_reverted ? std::optional(contents_.synced_at) : std::nullopt;
+}
+
+bool Disk::has_found_fork() const {
+  return contents_.reverted_at && status_.found && status_.found->descent != store::Descent{} &&
+         contents_.reverted_at->leads_to(status_.found->mark.position);
+}
+
+bool Disk::is_forked_from(const store::Holding& kept) const {
+  return has_found_fork() && kept.last().leads_to(status_.found.value().mark.position) &&
+         kept.last() > status_.found.value().descent.cleared();
+}
+
 void Disk::step() {
   if (!is_running_) return;
   const Time now = world_.now();
@@ -75,6 +89,11 @@ Duration Disk::time_for_sync() {
 void Disk::take_status() {
   if (std::exchange(changes_, store_->changes()) == store_->changes()) return;
   const uint64_t bases = std::exchange(status_, store_->status()).bases;
+  if (has_found_fork()) {
+    store::Found& found = status_.found.value();
+    const store::Position cleared = std::exchange(found.descent, {}).cleared();
+    found.descent.extend(found.mark.position, found.mark.stamp_ns + 1, cleared);
+  }
   if (status_.bases > std::max<uint64_t>(bases, 1)) world_.count("compactions of a store");
   host_.wake_by(world_.now());
 }
@@ -109,6 +128,15 @@ void Disk::audit() {
   world_.require(
       found.condition == store::Condition::kWhole && found.mark.position == contents_.synced_at,
       "P7: a loss of power would take what {} says that it has saved", host_.name());
+  for (const auto& host : world_.hosts) {
+    const store::Holding& kept = host->kept_holding();
+    if (host->disk().contents().kept.promised.lineage != lineage_) continue;
+    world_.require(
+        !found.descent.lacks(kept.last(), kept.last_stamp_ns) &&
+            (kept.is_whole || !found.descent.lacks(kept.anchor(), kept.reach.first_stamp_ns)),
+        "P3: what {} keeps would show that {}'s disk has forked, and it has not", host->name(),
+        host_.name());
+  }
 }
 
 void Disk::lose_power() {

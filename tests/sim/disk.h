@@ -52,6 +52,9 @@ class Disk final : store::Disk {
     std::shared_ptr<const GuestMemory> synced;
     store::Position synced_at;
     std::deque<Checkpoint> later;  // that may have been written
+    // The machine was reverted then, and has not found out. So the commits of that epoch which it
+    // has not seen cleared seem to be others than its keeper's.
+    std::optional<store::Position> reverted_at;
   };
 
   Disk(World& world, Host& host);
@@ -75,6 +78,9 @@ class Disk final : store::Disk {
   // For roll_back().
   void copy_now_and_then();
   void check_loaded(Bytes live);
+  void set_reverted(bool is_reverted);
+  // By what the process has found on it.
+  bool is_forked_from(const store::Holding& kept) const;
 
   // What it would bring back after a loss of power. Null if it has no checkpoint.
   const GuestMemory* synced_image() const { return contents_.synced.get(); }
@@ -94,6 +100,7 @@ class Disk final : store::Disk {
  private:
   void step();
   void take_status();
+  bool has_found_fork() const;
   void note_synced(const store::Position& position);
   void audit();
 

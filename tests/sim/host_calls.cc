@@ -490,6 +490,13 @@ void Host::on_loaded() {
   Process& process = *process_;
   const Bytes live = process.tracker->image().live;
   if (!process.plan) disk_.check_loaded(live);
+  for (const auto& host : world_.hosts) {
+    if (!disk_.is_forked_from(host->kept_holding()) || !host->answers(*this)) continue;
+    world_.require(process.plan.has_value() || world_.oracle->record().seats.empty(),
+                   "P8: {} loaded commits that it made after a revert, beside {}'s", name(),
+                   host->name());
+    world_.count("loads beside a disk's forked commits");
+  }
   if (process.planned_image) {
     world_.require(std::memcmp(live.data(), process.planned_image.get(), live.size()) == 0,
                    "P8: {} loaded something else than the keeper's last commit", name());

@@ -17,6 +17,7 @@ void Host::revert() {
   process_->reverted_life = word->own.life;
   process_->is_reverted = true;
   keeping_.revert();
+  disk_.set_reverted(true);
   reset_link();
 }
 
@@ -31,6 +32,7 @@ void Host::send_to_seat(const std::string& address, Bytes message) {
     const bool has_found_out = word.own.life != process_->reverted_life;
     if (!has_found_out) word.own.round += kForgottenRounds;
     if (has_found_out) keeping_.note_found_out();
+    if (has_found_out) disk_.set_reverted(false);
     // A recovery's swap may have made it the primary meanwhile.
     const bool has_place = process_->is_replica || is(world_.oracle->record().primary);
     process_->is_reverted = !has_found_out || (process_->is_reverted && has_place);

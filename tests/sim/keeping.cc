@@ -12,13 +12,14 @@ constexpr size_t kMostRecentImages = 32;
 constexpr uint32_t kAuditedPercent = 5;
 constexpr Duration kLongestQueue = 1s;
 
-// Calls `visit` with the body of each frame that makes the last commit of `reach`, if there is one.
+// Calls `visit` with the body of each frame that makes the commit which `reach` is given, if any.
 bool read_log(const store::MemoryDisk& disk, const store::Key& key, uint64_t lineage,
               const store::Reach& reach, const std::function<void(Bytes)>& visit) {
   store::MemoryDisk left = disk;
   for (auto& [name, file] : left.files) file.bytes.resize(file.synced_bytes);
-  const store::Survey found = store::survey_back(left, key, lineage, reach);
   const bool is_kept = key == Keeper::kOpenKey;
+  const store::Survey found =
+      (is_kept ? store::survey_back : store::survey_base)(left, key, lineage, reach);
   if (found.chain.empty() || (is_kept && Keeper::holding_of(found.found).is_empty())) return false;
   for (const store::Place& end : found.chain) {
     store::SegmentReader segment(left, key, {lineage, end.segment});

@@ -41,11 +41,18 @@ void OwnDisk::start_over() {
   set_awaited(false);
 }
 
-void OwnDisk::describe(const store::Term& term, const Cut& cut, Guest& guest) {
+void OwnDisk::describe(const store::Term& term, const Cut& cut, Guest& guest,
+                       const std::optional<store::Position>& cleared) {
   // Their memory never came, but each manifest builds on the last.
   for (const store::Manifest& manifest : aside_) tell_store(manifest);
   aside_.clear();
-  tell_store(make_manifest(term, cut, guest.rewriter().take_unsaved(last_ticket_ < first_ticket_)));
+  store::Manifest manifest =
+      make_manifest(term, cut, guest.rewriter().take_unsaved(last_ticket_ < first_ticket_));
+  if (cleared && settings_.stores) {
+    descent_.extend(manifest.mark.position, cut.stamp_ns, *cleared);
+    manifest.descent = descent_;
+  }
+  tell_store(manifest);
 }
 
 // The twins have not differed, so they have made the same RSTs.

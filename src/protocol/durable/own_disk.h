@@ -43,7 +43,9 @@ class OwnDisk {
   void start_over();
   // Just before the image is captured or installed, with the guest's offsets as they are at `cut`.
   // Also without storage, since a keeper may need it.
-  void describe(const store::Term& term, const Cut& cut, Guest& guest);
+  // A primary gives the last commit that it knows to have been `cleared`.
+  void describe(const store::Term& term, const Cut& cut, Guest& guest,
+                const std::optional<store::Position>& cleared = std::nullopt);
   // Likewise for a checkpoint that is kept aside, in which those offsets of the primary's changed.
   // The store is told only by give_aside(), just before it takes the oldest such checkpoint.
   void describe_aside(const store::Term& term, const Cut& cut, Guest& guest,
@@ -94,6 +96,7 @@ class OwnDisk {
   std::deque<std::pair<uint64_t, Time>> unsaved_;  // tickets, and when they were given
   std::deque<store::Manifest> aside_;              // bounded by the checkpoints in flight
   std::optional<uint64_t> told_ticket_;            // the last, unless that is left out
+  store::Descent descent_;                         // of the last that this machine has made
   bool is_awaited_ = false;
   bool is_unwitnessed_ = false;
   bool was_unwitnessed_ = false;  // by the last description

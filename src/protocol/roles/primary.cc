@@ -470,7 +470,7 @@ void Primary::on_guest_parked() {
   auto describe = [&] {
     store::Term term = session_.record().term();
     term.epoch = peer_->epoch();
-    replica_.disk.describe(term, last_cut_, guest_);
+    replica_.disk.describe(term, last_cut_, guest_, durability_.cleared());
   };
   std::optional<Cut> cut = checkpointer_ ? checkpointer_->capture(describe) : std::nullopt;
   if (!cut) return guest_.resume();

@@ -193,7 +193,7 @@ void Primary::cut_alone() {
 bool Primary::save_alone() {
   if (save_step_ != SaveStep::kParking || guest_.consumed() != last_cut_.batch) return false;
   save_step_ = SaveStep::kCapturing;
-  replica_.disk.describe(session_.record().term(), last_cut_, guest_);
+  replica_.disk.describe(session_.record().term(), last_cut_, guest_, durability_.cleared());
   replica_.environment.keep_saving_image();
   replica_.environment.save_image();
   return true;

@@ -108,7 +108,7 @@ void Recovery::stand(Standing& standing) const {
                            clocks_.awake < opened_at_ + kDiskAnswersWithin;
   standing.is_undecided = is_looking_at_disk() || awaits_seat;
   standing.has_given_up_disk = replica_.settings.stores && !found_ && !is_looking_at_disk();
-  if (has_checkpoint()) standing.log = log_may_be_forked() ? seats_.sure_through() : logs_end();
+  if (has_checkpoint()) standing.log = sure_through();
   standing.offer = offer();
 }
 
@@ -178,9 +178,15 @@ store::Position Recovery::logs_end() const {
 
 // A replica that is put back with its memory makes commits until it finds out. They have the
 // positions of others, which clients may have been told of.
-bool Recovery::log_may_be_forked() const {
-  const store::Position& sure = seats_.sure_through();
-  return has_checkpoint() && sure.leads_to(logs_end()) && sure != logs_end();
+store::Position Recovery::sure_through() const {
+  if (seats_.sure_through().leads_to(logs_end())) return seats_.sure_through();
+  const store::Descent& descent = found_.value().descent;
+  const bool is_refuted = std::ranges::any_of(keepers(), [&](const Word* keeper) {
+    const store::Holding& tail = keeper->stock.tail;
+    return descent.lacks(tail.last(), tail.last_stamp_ns) ||
+           (!tail.is_whole && descent.lacks(tail.anchor(), tail.reach.first_stamp_ns));
+  });
+  return is_refuted ? descent.cleared() : logs_end();
 }
 
 // This machine too.
@@ -203,10 +209,11 @@ std::optional<store::LoadPlan> Recovery::plan_for(const Word& keeper) const {
   if (holding.is_whole) return {{Base::kKeeper, keeper.address, std::nullopt, holding}};
   store::LoadPlan own{Base::kOwnShadow, "", keeper.address, holding};
   const store::Position& sure = seats_.sure_through();
-  if (log_may_be_forked() || sure.leads_to(holding.last())) own.own_through = sure;
+  if (sure.leads_to(holding.last()) || (log_may_be_forked() && sure == sure_through()))
+    own.own_through = sure;
   if (replica_.guest && replica_.environment.shadow_fits({.reach = own.own_bases()})) return own;
   own.base = Base::kOwnDisk;
-  if (has_checkpoint() &&
+  if (has_checkpoint() && !found_->descent.lacks(holding.anchor(), holding.reach.first_stamp_ns) &&
       std::min(found_->mark.position, own.own_through.value_or(holding.last())) >= holding.anchor())
     return own;
   for (const Word* other : keepers()) {
@@ -221,7 +228,7 @@ void Recovery::choose_source() {
   store::Position position = has_checkpoint() ? logs_end() : store::Position{};
   for (const Word* keeper : keepers()) {
     const store::Position last = keeper->stock.tail.last();
-    if (log_may_be_forked() && !best ? last < seats_.sure_through() : last <= position) continue;
+    if (log_may_be_forked() && !best ? last < sure_through() : last <= position) continue;
     if (std::optional<store::LoadPlan> plan = plan_for(*keeper)) {
       position = plan->holding.last();
       best = std::move(plan);

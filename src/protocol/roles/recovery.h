@@ -77,7 +77,8 @@ class Recovery {
   bool is_looking_at_disk() const;
   bool has_checkpoint() const;
   store::Position logs_end() const;
-  bool log_may_be_forked() const;
+  store::Position sure_through() const;
+  bool log_may_be_forked() const { return has_checkpoint() && sure_through() != logs_end(); }
   std::vector<const Word*> keepers() const;
   std::optional<store::LoadPlan> plan_for(const Word& keeper) const;
   void choose_source();

@@ -1,5 +1,6 @@
 abreast_library(store
-  SOURCES archive.cc entries.cc holding.cc input_ring.cc job_queue.cc journal.cc journals.cc keeper.cc
+  SOURCES archive.cc descent.cc entries.cc holding.cc input_ring.cc job_queue.cc journal.cc
+          journals.cc keeper.cc
           keeper_messages.cc keeper_reader.cc keeping.cc loader.cc log_reader.cc memory_disk.cc
           promise_file.cc segment.cc store.cc survey.cc tail_sender.cc trail.cc writer.cc
   USES memory fmt::fmt OpenSSL::Crypto)

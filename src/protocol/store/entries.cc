@@ -108,6 +108,13 @@ void append_connections(Buffer& body, const Connections& connections) {
   append_entry(body, Tag::kResets, bytes_of_all(std::vector(resets.begin(), resets.end())));
 }
 
+void append_commit(Buffer& body, const Commit& commit, const Descent& descent) {
+  Buffer value;
+  append(value, bytes_of(commit));
+  if (descent != Descent{}) descent.append_to(value);
+  append_entry(body, Tag::kCommit, value);
+}
+
 void append_manifest(Buffer& body, const Manifest& manifest) {
   if (manifest.replaces_table) append_entry(body, Tag::kClearTable, {});
   if (!manifest.rows.empty()) append_rows(body, manifest.rows);
@@ -181,5 +188,11 @@ void PageLines::write_to(uint8_t* page_bytes) const {
 }
 
 Commit commit_in(const Entry& entry) { return understood(Reader(entry.value).take<Commit>()); }
+
+Descent descent_in(const Entry& commit) {
+  Reader reader(commit.value);
+  reader.take<Commit>();
+  return Descent::take(reader);
+}
 
 }  // namespace abreast::store

@@ -15,7 +15,7 @@ enum class Tag : uint32_t {
   kDescription = 4,  // text
   kClearTable = 5,   // and the resets
   kRows = 6,
-  kCommit = 7,  // a Commit, which ends its frame
+  kCommit = 7,  // a Commit and perhaps a Descent, which end their frame
   kResets = 8,
   kWords = 9,    // some words of one page
   kSealed = 10,  // only in a keeper's log: the next bytes of entries that it can't read
@@ -57,7 +57,8 @@ void append_words(Buffer& body, checkpoint::PageNumber page, checkpoint::LineMas
 void append_description(Buffer& body, const std::string& description);
 void append_rows(Buffer& body, std::span<const Row> rows);
 void append_connections(Buffer& body, const Connections& connections);
-// All but its mark and its description.
+void append_commit(Buffer& body, const Commit& commit, const Descent& descent);
+// Its rows and resets.
 void append_manifest(Buffer& body, const Manifest& manifest);
 // How many of `bytes` are whole entries, if more may follow.
 size_t whole_entries_bytes(Bytes bytes);
@@ -69,6 +70,7 @@ void apply_row(const Row& row, Table& table);
 Entry take_entry(Reader& body);
 PageLines lines_in(const Entry& entry);
 Commit commit_in(const Entry& entry);
+Descent descent_in(const Entry& commit);
 
 template <Plain T>
 std::vector<T> all_in(const Entry& entry) {

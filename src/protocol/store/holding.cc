@@ -9,6 +9,8 @@ struct HoldingHeader {
   uint32_t is_whole = 0;
   uint32_t epochs = 0;
   Position first;
+  int64_t first_stamp_ns = 0;
+  int64_t last_stamp_ns = 0;
 };
 
 }  // namespace
@@ -26,7 +28,7 @@ void Reach::extend(const Position& commit) {
 }
 
 Reach Reach::through(const Position& commit) const {
-  Reach part{first, {}};
+  Reach part{first, {}, first_stamp_ns};
   for (const Position& end : ends) {
     if (end <= commit || commit.leads_to(end)) part.ends.push_back(std::min(end, commit));
   }
@@ -34,16 +36,17 @@ Reach Reach::through(const Position& commit) const {
 }
 
 void append_holding(Buffer& bytes, const Holding& holding) {
-  const auto& [first, ends] = holding.reach;
-  append(bytes,
-         bytes_of(HoldingHeader{holding.is_whole, static_cast<uint32_t>(ends.size()), first}));
+  const auto& [first, ends, first_stamp_ns] = holding.reach;
+  append(bytes, bytes_of(HoldingHeader{holding.is_whole, static_cast<uint32_t>(ends.size()), first,
+                                       first_stamp_ns, holding.last_stamp_ns}));
   append(bytes, bytes_of_all(ends));
 }
 
 std::optional<Holding> take_holding(Reader& reader) {
   const std::optional<HoldingHeader> header = reader.take<HoldingHeader>();
   if (!header || header->is_whole > 1 || header->epochs > Reach::kMaxEpochs) return std::nullopt;
-  Holding holding{header->is_whole != 0, {header->first, {}}};
+  Holding holding{
+      header->is_whole != 0, {header->first, {}, header->first_stamp_ns}, header->last_stamp_ns};
   for (uint32_t index = 0; index < header->epochs; ++index) {
     const std::optional<Position> end = reader.take<Position>();
     if (!end) return std::nullopt;

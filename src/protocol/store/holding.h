@@ -26,6 +26,7 @@ struct Reach {
 
   Position first;
   std::vector<Position> ends;  // the last commit of each epoch in it, in order
+  int64_t first_stamp_ns = 0;  // if a tail may begin there. See Descent
 
   bool operator==(const Reach&) const = default;
 };
@@ -38,11 +39,12 @@ struct Holding {
 
   bool is_whole = false;
   Reach reach;  // a whole log's is only its last commit
+  int64_t last_stamp_ns = 0;
 
   bool operator==(const Holding&) const = default;
 };
 
-// At most 440 bytes.
+// At most 456 bytes.
 void append_holding(Buffer& bytes, const Holding& holding);
 std::optional<Holding> take_holding(Reader& reader);
 

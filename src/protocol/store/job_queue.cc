@@ -35,13 +35,12 @@ void JobQueue::post(Job job) {
   on_work_();
 }
 
-std::optional<Position> JobQueue::post_manifests() {
-  std::optional<Position> wanted;
+std::optional<Mark> JobQueue::post_manifests() {
+  std::optional<Mark> wanted;
   bool has_piled_up = false;
   {
     const std::lock_guard lock(mutex_);
-    if (!manifests_.empty() && !manifests_.back().is_left_out)
-      wanted = manifests_.back().mark.position;
+    if (!manifests_.empty() && !manifests_.back().is_left_out) wanted = manifests_.back().mark;
     has_piled_up = !jobs_.empty() &&
                    rows_in(jobs_.back().manifest) > tuning_.max_queued_rows + 2 * condensed_rows_;
     for (Manifest& manifest : std::exchange(manifests_, {})) queue_manifest(std::move(manifest));

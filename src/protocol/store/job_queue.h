@@ -75,9 +75,9 @@ class JobQueue {
   bool has_too_many_jobs() const { return queued_jobs_ > tuning_.max_queued_jobs; }
   // Whether a checkpoint waits for the log to catch up. If not, it may be left out.
   virtual bool insists() const = 0;
-  // Posts all that describe() has been given. Gives the position of the last, if that is to be
+  // Posts all that describe() has been given. Gives the mark of the last, if that is to be
   // saved.
-  std::optional<Position> post_manifests();
+  std::optional<Mark> post_manifests();
   const Tuning& tuning() const { return tuning_; }
 
  protected:

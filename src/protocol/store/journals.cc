@@ -87,15 +87,15 @@ void Journals::note(checkpoint::PageNumber page, checkpoint::LineMask lines,
 // The keeper goes first, since it is further away.
 void Journals::commit() {
   const std::optional<Position> before = trail_.last_mark();
-  const std::optional<Position> position = sender_.post_manifests();
-  last_mark_is_described_ = position.has_value();
-  if (position) {
-    trail_.mark(*position);
-    if (tail_ && before && !before->leads_to(*position))
+  const std::optional<Mark> mark = sender_.post_manifests();
+  last_mark_is_described_ = mark.has_value();
+  if (mark) {
+    trail_.mark(mark->position, mark->stamp_ns);
+    if (tail_ && before && !before->leads_to(mark->position))
       sender_.post({.kind = Kind::kPass, .log = tail_log_, .reach = Reach::only(*before)});
   }
   follow_sender();
-  if (position && tail_) tail_->commit_described();
+  if (mark && tail_) tail_->commit_described();
   if (own_) own_->commit();
   tend_at_ = {};
   tend_trail();

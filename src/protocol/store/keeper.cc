@@ -62,6 +62,7 @@ Holding Keeper::holding_of(const Found& found) {
   if (!holding) throw Unusable(Condition::kTooNew, "A later release wrote the keeper's log.");
   if (holding->is_whole) holding->reach.first = found.mark.position;
   holding->reach.extend(found.mark.position);
+  holding->last_stamp_ns = found.mark.stamp_ns;
   return *holding;
 }
 
@@ -357,6 +358,7 @@ bool Keeper::take_in_session(Session& session, Kind kind, Reader& body) {
       }
       session.holding.reach.extend(position);
       if (session.holding.is_whole) session.holding.reach = Reach::only(position);
+      session.holding.last_stamp_ns = note->mark.stamp_ns;
       commit(session.holding, session.description, entries, note->mark);
       unsynced_digest_ = session.digest;
       writer.pin_cleared(note->cleared);
@@ -397,7 +399,7 @@ Buffer Keeper::sealed_entry(Bytes piece) const {
 void Keeper::commit(const Holding& holding, Bytes description, Buffer& entries, const Mark& mark) {
   Buffer bytes;
   if (!holding.is_empty()) {
-    Holding before = holding.is_whole ? Holding{.is_whole = true} : holding;
+    Holding before = holding.is_whole ? Holding{.is_whole = true} : Holding{.reach = holding.reach};
     if (!before.is_empty()) before.reach.ends.pop_back();
     append_holding(bytes, before);
     append(bytes, description);

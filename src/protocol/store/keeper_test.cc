@@ -249,41 +249,102 @@ TEST_P(RevertedSenderTest, NoOtherKeeperIsAskedUntilTheNextEpoch) {
   keep(a);
 }
 
-TEST(RevertedDiskTest, CommitsThatItHasMadeSinceAreNoBase) {
-  TestSeats test(1, true);
-  auto& [a, b, k] = test.seats;
-  test.write(a, 100);
-  test.link(a, b);
-  a->keeping->pin_anchor(test.checkpoint());
-  test.hang_up();
-  test.promise(k, ++test.epoch);
-  test.serve_alone(a);
-  a->keeping->start_keeping(k.address, test.term());
-  const auto commit = [&](Seat& seat) {
-    test.write(seat);
-    const Position position = test.save(seat).value();
-    test.run_for(20ms);
-    return position;
-  };
-  const Position sure = commit(a);
-  const MemoryDisk snapshot = a.own_disk;
-  commit(a);
-  const Position last = commit(a);
-  a.process.reset();
-  a.own_disk = snapshot;
-  test.start(a);
-  ASSERT_EQ(test.load(a, std::nullopt), std::nullopt);
-  test.serve_alone(a);
-  test.batch = sure.batch;
-  commit(a);
-
-  LoadPlan plan{Base::kOwnDisk, "", k.address, k->keeping->keeper_status().holding};
-  for (const bool knows : {false, true}) {
-    test.lose_power(a);
-    if (knows) plan.own_through = sure;
-    ASSERT_EQ(test.load(a, plan), std::nullopt);
-    EXPECT_EQ(test.state_of(a) == test.states[last], knows);
+// The machine loses power before it has found out, so only the disks can tell.
+class RevertedDiskTest : public testing::Test, protected TestSeats {
+ protected:
+  RevertedDiskTest() : TestSeats(1, true) {
+    cleared = Position{};
+    write(a, 100);
+    link(a, b);
+    cleared = checkpoint();
+    run_for(20ms);
   }
+
+  void part() {
+    write(a);
+    a->keeping->pin_anchor(*(cleared = checkpoint()));
+    hang_up();
+    promise(k, ++epoch);
+    serve_alone(a);
+    a->keeping->start_keeping(k.address, term());
+  }
+  void commit() {
+    write(a);
+    save(a);
+    run_for(20ms);
+  }
+  // Gives what puts the machine back to this moment, and has it make so many commits.
+  auto snapshot() {
+    return
+        [this, disk = a.own_disk, then = std::tuple(epoch, batch, cleared, descent)](int commits) {
+          a.process.reset();
+          a.own_disk = disk;
+          std::tie(epoch, batch, cleared, descent) = then;
+          start(a);
+          ASSERT_EQ(load(a, std::nullopt), std::nullopt);
+          serve_alone(a);
+          for (; commits > 0; --commits) commit();
+          lose_power(a);
+        };
+  }
+  Holding kept() { return k->keeping->keeper_status().holding; }
+  bool disk_lacks_last_kept() {
+    return a->store->status().found.value().descent.lacks(kept().last(), kept().last_stamp_ns);
+  }
+  std::optional<std::string> load_with_tail() {
+    return load(a, LoadPlan{Base::kOwnDisk, "", k.address, kept()});
+  }
+
+  Seat& a = seats[0];
+  Seat& b = seats[1];
+  Seat& k = seats[2];
+};
+
+TEST_F(RevertedDiskTest, CommitsThatItHasMadeSinceAreNoBase) {
+  part();
+  commit();
+  const auto revert = snapshot();
+  commit();
+  commit();
+  const TestState told = state_of(a);
+  revert(1);
+  ASSERT_EQ(load_with_tail(), std::nullopt);
+  EXPECT_TRUE(state_of(a) == told);
+}
+
+TEST_F(RevertedDiskTest, NorIsOneWithTheAnchorsPosition) {
+  const auto revert = snapshot();
+  part();
+  commit();
+  revert(1);
+  ASSERT_EQ(a->store->status().found.value().mark.position, kept().anchor());
+  EXPECT_THAT(load_with_tail(), Optional(HasSubstr("has no checkpoint")));
+}
+
+TEST_F(RevertedDiskTest, ItsLastCommitShowsTheForkOnceItHasCaughtUpWithTheKeepers) {
+  part();
+  const auto revert = snapshot();
+  commit();
+  commit();
+  lose_power(a);
+  EXPECT_FALSE(disk_lacks_last_kept());
+  for (const int commits : {2, 3}) {
+    revert(commits);
+    EXPECT_TRUE(disk_lacks_last_kept()) << commits;
+  }
+}
+
+TEST(DescentTest, KnowsItsFirstAndLastCommitsWhileNoneIsCleared) {
+  Descent descent;
+  for (int64_t batch = 1; batch <= 9000; ++batch)
+    descent.extend(Position{0, 2, static_cast<uint64_t>(batch)}, -batch, {0, 2, 5});
+  EXPECT_FALSE(descent.lacks({0, 2, 5}, 0));
+  EXPECT_FALSE(descent.lacks({0, 2, 6}, -6));
+  EXPECT_TRUE(descent.lacks({0, 2, 6}, -7));
+  EXPECT_TRUE(descent.lacks({0, 2, 4000}, -4000));
+  EXPECT_FALSE(descent.lacks({0, 2, 8900}, -8900));
+  EXPECT_FALSE(descent.lacks({0, 2, 9001}, 0));
+  EXPECT_FALSE(descent.lacks({0, 1, 7}, 0));
 }
 
 TEST_P(KeeperTest, ASeatWithNoPromiseKeepsNothing) {
@@ -714,7 +775,11 @@ TEST(KeepersSampleTest, OpensASampleOfEachVersion) {
     test.start(k);
     const KeeperStatus status = k->keeping->keeper_status();
     EXPECT_THAT(status.promise, Optional(Promise{{TestSeats::kLineage, 0, 2}, "promise 2"}));
-    ASSERT_EQ(status.holding, (Holding{false, {{0, 1, 1}, {{0, 1, 1}, {0, 2, 3}}}}));
+    ASSERT_EQ(status.holding.anchor(), (Position{0, 1, 1}));
+    ASSERT_EQ(status.holding.reach.ends, (std::vector<Position>{{0, 1, 1}, {0, 2, 3}}));
+    EXPECT_LT(0, status.holding.reach.first_stamp_ns);
+    EXPECT_LT(status.holding.reach.first_stamp_ns, status.holding.last_stamp_ns);
+    ASSERT_FALSE(status.holding.is_whole);
     ASSERT_EQ(test.load(a, LoadPlan{Base::kOwnDisk, "", k.address, status.holding}), std::nullopt);
     EXPECT_TRUE(test.state_of(a) == expected);
   }
@@ -724,6 +789,7 @@ TEST(KeepersSampleTest, OpensASampleOfEachVersion) {
 TEST(KeepersSampleTest, DISABLED_WritesTheSampleOfThisVersion) {
   TestSeats test(1, true);
   auto& [a, b, k] = test.seats;
+  test.cleared = Position{};
   a->guest.write(checkpoint::kPageBytes, Buffer(100, 1));
   test.link(a, b);
   b->keeping->pin_anchor(test.checkpoint());

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/bytes.h"
-#include "protocol/store/position.h"
+#include "protocol/store/descent.h"
 
 namespace abreast::store {
 
@@ -65,6 +65,7 @@ struct Manifest {
   std::vector<Reset> resets;  // new ones, or else all if it replaces the table
   bool is_left_out = false;   // the checkpoint is not to be saved
   uint64_t lineage = 0;       // if it is known. It is not stored either
+  Descent descent;
 };
 
 // What the disk holds of one lineage.
@@ -81,9 +82,10 @@ enum class Condition : uint8_t {
 struct Found {
   Condition condition = Condition::kEmpty;
   std::string detail;  // a sentence, if it is damaged
-  // These two only if it is whole.
+  // These three only if it is whole.
   Mark mark;
   std::string description;
+  Descent descent;
 };
 
 struct Status {

@@ -137,7 +137,7 @@ void Store::run(Job& job) {
       return publish([](Status& status) { ++status.bases; });
     case Kind::kCommit:
       committed_ = next_;
-      return writer_->commit(job.entries, committed_.mark);
+      return writer_->commit(job.entries, committed_.mark, committed_.descent);
     default:
       return writer_->append(job.entries);
   }
@@ -145,7 +145,7 @@ void Store::run(Job& job) {
 
 // Each builds on the last, so it counts even while the disk can't be written.
 void Store::take_manifest(const Manifest& manifest) {
-  next_ = {manifest.ticket, manifest.mark};
+  next_ = {.ticket = manifest.ticket, .mark = manifest.mark, .descent = manifest.descent};
   if (writer_) writer_->describe(manifest);
 }
 
@@ -177,7 +177,7 @@ void Store::search_now(const Reach& reach) {
   std::unique_lock lock(mutex_);
   const uint64_t lineage = lineage_;
   lock.unlock();
-  searched_ = survey_back(disk_, key_, lineage, reach);
+  searched_ = survey_base(disk_, key_, lineage, reach);
   lock.lock();
   if (--searches_queued_ == 0) search_ = searched_;
 }

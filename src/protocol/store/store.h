@@ -36,8 +36,8 @@ class Store final : public JobQueue {
   bool insists() const override { return insists_; }
   // What the last open() found. Its segments stay until a later checkpoint has been synced.
   std::vector<Place> chain() const;
-  // Looks for the last commit of `reach`. take_search() soon gives what was found, and a log that
-  // is resumed with that reach goes on from there.
+  // Looks for a tail's base, as survey_base() does. take_search() soon gives what was found, and a
+  // log that is resumed with that reach goes on from there.
   void search(const Reach& reach);
   std::optional<Survey> take_search();
   SegmentReader read_segment(uint64_t number) const;

@@ -7,10 +7,12 @@
 namespace abreast::store {
 namespace {
 
+constexpr const char* kNoBase = "The disk has no checkpoint that the changes lead on from.";
+
 // Gives the last of the segment's commits that `counts`, if any, and notes that in `survey`.
 std::optional<Commit> scan(
     SegmentReader& segment, uint64_t number, Survey& survey,
-    const std::function<bool(const Position&)>& counts = [](const Position&) { return true; }) {
+    const std::function<bool(const Entry&)>& counts = [](const Entry&) { return true; }) {
   std::optional<Commit> commit;
   std::string description;
   uint64_t offset = kBlockBytes;
@@ -20,10 +22,11 @@ std::optional<Commit> scan(
       const Entry entry = take_entry(body);
       if (entry.tag == Tag::kDescription)
         description.assign(entry.value.begin(), entry.value.end());
-      if (entry.tag != Tag::kCommit || !counts(commit_in(entry).mark.position)) continue;
+      if (entry.tag != Tag::kCommit || !counts(entry)) continue;
       commit = commit_in(entry);
       survey.commit = {number, frame->end, segment.salt()};
-      survey.found = {.mark = commit->mark, .description = description};
+      survey.found = {
+          .mark = commit->mark, .description = description, .descent = descent_in(entry)};
     }
   }
   // A loss of power tears only what was never synced. A writer that is still at work may have
@@ -74,11 +77,11 @@ void find_in_reach(Disk& disk, const Key& key, uint64_t lineage, const Reach& re
        number != survey.segments.rend() && !has_passed_reach; ++number) {
     try {
       SegmentReader segment(disk, key, {lineage, *number});
-      const std::optional<Commit> commit =
-          scan(segment, *number, survey, [&](const Position& each) {
-            has_passed_reach |= each < reach.first;
-            return reach.has(each);
-          });
+      const std::optional<Commit> commit = scan(segment, *number, survey, [&](const Entry& entry) {
+        const Position each = commit_in(entry).mark.position;
+        has_passed_reach |= each < reach.first;
+        return reach.has(each);
+      });
       if (!commit) continue;
       survey.chain.clear();
       follow_chain(disk, key, lineage, commit->first_segment, survey);
@@ -88,8 +91,42 @@ void find_in_reach(Disk& disk, const Key& key, uint64_t lineage, const Reach& re
       if (trouble.empty()) trouble = std::string(" ") + error.what();
     }
   }
-  survey.found = {Condition::kEmpty,
-                  "The disk has no checkpoint that the changes lead on from." + trouble};
+  survey.found = {Condition::kEmpty, kNoBase + trouble};
+}
+
+// A compaction removes the first segments of commits that stand in a later one.
+void find_base(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach, Survey& survey) {
+  const std::set<uint64_t> segments = survey.segments;
+  std::string trouble;
+  bool has_passed_reach = false;
+  for (auto number = segments.rbegin(); number != segments.rend() && !has_passed_reach; ++number) {
+    for (std::set<uint64_t> broken_bases;;) {
+      std::optional<uint64_t> base;
+      try {
+        Survey found{.segments = segments};
+        SegmentReader segment(disk, key, {lineage, *number});
+        scan(segment, *number, found, [&](const Entry& entry) {
+          const auto [mark, first_segment] = commit_in(entry);
+          has_passed_reach |= mark.position <= reach.first;
+          if (base || !reach.has(mark.position) || broken_bases.contains(first_segment) ||
+              descent_in(entry).lacks(reach.first, reach.first_stamp_ns))
+            return false;
+          base = first_segment;
+          return true;
+        });
+        if (!base) break;
+        follow_chain(disk, key, lineage, *base, found);
+        found.found.condition = Condition::kWhole;
+        survey = std::move(found);
+        break;
+      } catch (const Error& error) {
+        if (trouble.empty()) trouble = std::string(" ") + error.what();
+        if (!base) break;
+        broken_bases.insert(*base);
+      }
+    }
+  }
+  if (survey.chain.empty()) survey.found = {Condition::kEmpty, kNoBase + trouble};
 }
 
 Survey survey_by(Disk& disk, uint64_t lineage, const std::function<void(Survey&)>& find) {
@@ -125,6 +162,13 @@ Survey survey(Disk& disk, const Key& key, uint64_t lineage) {
 Survey survey_back(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach) try {
   return survey_by(disk, lineage,
                    [&](Survey& found) { find_in_reach(disk, key, lineage, reach, found); });
+} catch (const Error& error) {
+  return {.found = {Condition::kDamaged, error.what()}};
+}
+
+Survey survey_base(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach) try {
+  return survey_by(disk, lineage,
+                   [&](Survey& found) { find_base(disk, key, lineage, reach, found); });
 } catch (const Error& error) {
   return {.found = {Condition::kDamaged, error.what()}};
 }

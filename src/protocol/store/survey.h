@@ -22,5 +22,8 @@ Survey survey(Disk& disk, const Key& key, uint64_t lineage);
 // Likewise the last checkpoint that `reach` has, though there may be later ones. If the disk has
 // none that is whole, it counts as empty, and the detail says so.
 Survey survey_back(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach);
+// Likewise the checkpoint to which a tail of that reach is applied. That is the earliest, since the
+// machine may have been put back after it, and never one whose Descent lacks the anchor.
+Survey survey_base(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach);
 
 }  // namespace abreast::store

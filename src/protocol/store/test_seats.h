@@ -193,9 +193,11 @@ class TestSeats {
   // Gives the next checkpoint's position to a machine's stores.
   Manifest describe(Seat& seat) {
     Manifest manifest{.ticket = ++batch,
-                      .mark = {{restoration, epoch, batch}},
+                      .mark = {{restoration, epoch, batch}, now.time_since_epoch().count()},
                       .description = "as of " + std::to_string(batch / 4),
                       .rows = std::exchange(seat->rows, {})};
+    if (cleared) descent.extend(manifest.mark.position, manifest.mark.stamp_ns, *cleared);
+    manifest.descent = descent;
     states[manifest.mark.position] = {seat->guest.live, seat->table};
     seat->keeping->describe_checkpoint(manifest);
     return manifest;
@@ -221,6 +223,7 @@ class TestSeats {
     backup->table = primary->table;
     backup->rows.clear();
     manifest.replace_table({backup->table});
+    manifest.descent = {};
     backup->keeping->describe_checkpoint(manifest);
     backup->receiver->install();
     await(*backup->receiver, checkpoint::ImageEvent::kInstalled);
@@ -269,6 +272,8 @@ class TestSeats {
   uint64_t restoration = 0;
   uint64_t epoch = 1;
   uint64_t batch = 0;
+  std::optional<Position> cleared;  // with this, commits have a descent
+  Descent descent;
   std::map<Position, TestState> states;  // of every checkpoint
 
  private:

@@ -32,7 +32,7 @@ void Trail::Step::list(std::vector<LinesOfPage>& all) const {
   all.insert(all.end(), changes.begin(), changes.end());
 }
 
-void Trail::mark(const Position& commit) {
+void Trail::mark(const Position& commit, int64_t stamp_ns) {
   if (last_mark_ && (commit <= *last_mark_ || commit.restoration != last_mark_->restoration))
     break_off();
   const bool goes_on = last_mark_ && last_mark_->leads_to(commit);
@@ -43,7 +43,8 @@ void Trail::mark(const Position& commit) {
   }
   if (anchor_) lines_since_anchor_ += steps_.back().lines();
   if (unused_.empty()) unused_.push_back(std::make_unique<OldLines>());
-  steps_.push_back({.commit = commit, .end = commit, .old = std::move(unused_.back())});
+  steps_.push_back(
+      {.commit = commit, .stamp_ns = stamp_ns, .end = commit, .old = std::move(unused_.back())});
   unused_.pop_back();
   drop_steps();
 }
@@ -66,7 +67,7 @@ void Trail::forget_before_break() {
 
 void Trail::begin(const Position& commit, std::optional<Changes> anchor) {
   *this = {};
-  mark(commit);
+  mark(commit, 0);  // its epoch has ended, so it is never pinned
   anchor_ = std::move(anchor);
   if (!anchor_) return;
   for (const auto& [page, lines] : anchor_->lines) lines_since_anchor_ += std::popcount(lines);
@@ -91,6 +92,7 @@ void Trail::pin_anchor(const Position& commit) {
   const std::optional<size_t> index = find(commit);
   if (!index || (anchor_ && steps_[*index].commit <= anchor_->reach.first)) return;
   anchor_ = Changes{.reach = Reach::only(steps_[*index].commit)};
+  anchor_->reach.first_stamp_ns = steps_[*index].stamp_ns;
   after_anchor_ = *index;
   lines_since_anchor_ = 0;
   for (size_t each = *index; each + 1 < steps_.size(); ++each)

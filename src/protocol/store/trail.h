@@ -28,7 +28,7 @@ class Trail {
   checkpoint::OldLines* old_lines() { return steps_.empty() ? nullptr : steps_.back().old.get(); }
   // The shadow is that commit now. A revival is a break, since the others may have gone on from
   // this state, and given up their way back to it.
-  void mark(const Position& commit);
+  void mark(const Position& commit, int64_t stamp_ns);
   // It has not changed since the last mark(), and there has been no break.
   bool is_at_mark() const;
   std::optional<Position> last_mark() const { return last_mark_; }
@@ -66,6 +66,7 @@ class Trail {
     uint64_t lines() const { return old ? old->line_count() : line_count; }
 
     Position commit;
+    int64_t stamp_ns = 0;
     Position end;  // the last commit that has no step of its own, or `commit`
     bool is_before_break = false;
     std::unique_ptr<checkpoint::OldLines> old;

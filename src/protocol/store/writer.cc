@@ -121,10 +121,10 @@ void Writer::prepare_frame(Buffer& entries) {
   unwritten_.clear();
 }
 
-void Writer::commit(Buffer& entries, const Mark& mark) {
+void Writer::commit(Buffer& entries, const Mark& mark, const Descent& descent) {
   ABREAST_CHECK(can_commit());
   prepare_frame(entries);
-  append_entry(entries, Tag::kCommit, bytes_of(Commit{mark, whole_base_}));
+  append_commit(entries, {mark, whole_base_}, descent);
   committed_bytes_ += std::max(entries.size(), kBlockBytes);
   write(entries);
   unsynced_commit_ = {segment_.value().end(), whole_base_, mark.position};

@@ -32,7 +32,7 @@ class Writer {
   bool writes_base() const { return next_base_ != 0; }
   // The log goes on from the last checkpoint that was synced, or found.
   void resume();
-  // Or from an earlier one, which survey_back() has found.
+  // Or from an earlier one, which a survey has found.
   void resume_from(const Survey& earlier);
   // Every later history has that commit. Says whether the way back has become shorter.
   bool pin_cleared(const Position& commit);
@@ -47,7 +47,7 @@ class Writer {
   // The log has a whole base.
   bool can_commit() const { return whole_base_ != 0; }
   // The checkpoint is safe once sync() has returned.
-  void commit(Buffer& entries, const Mark& mark);
+  void commit(Buffer& entries, const Mark& mark, const Descent& descent = {});
   void sync();
   // Throws Error if a segment has gone that the open log builds on.
   void check_segments() const;
