@@ -31,9 +31,27 @@ The digest is not in the keeper's log, whose format stays as it is. After its ow
 
 **Tests.** `RevertedSenderTest` and `RevertedDiskTest` in [keeper_test.cc](../src/protocol/store/keeper_test.cc). The simulator's `revert` now spoils the digests too, demands that the keeper takes nothing more, and that no other machine is ever refused so.
 
+## A machine that loses power before it finds out
+
+Its disk then has commits of its own under the keeper's positions, and no oath says so. That did harm in two ways. If the disk's last commit was earlier than the keeper's, it became the tail's base, which made a state that never was.
+If its numbers had caught up, it passed for the later state, and the keeper's answers were lost.
+
+| option | against it |
+|---|---|
+| Each commit names its predecessor by digest | Either disk may leave commits out, and a tail lacks all between its anchor and its first. A chain with gaps proves nothing. A session's digest doesn't exist for a pair's commits. |
+| Compare the commits that both logs have | The same gaps. And a vote can't wait while two logs are read. |
+| Never count a lone primary's disk beyond its keeper | Another keeper may have cleared those commits, or this keeper's disk may be the one that went back. |
+| Write to the own disk only once the keeper has confirmed | Two syncs in a row for each answer. |
+| **Each commit lists those since the last that was cleared** | Chosen. The disk then has what the process had in `SentCommits`, and the last commit alone decides. It is about 100 bytes. |
+
+1. A tail is applied to the *earliest* commit of its reach, where it was the latest. The tail has every line since its anchor, so that is as good, and it is from before any revert that left the anchor on the disk.
+2. A keeper's word has the stamps of its anchor and its last commit. If either lies between a disk's cleared commit and its last, and is not in that one's `Descent`, the disk counts as after an echo. A commit whose descent lacks the anchor is no base.
+
+A commit is named here by its batch and its stamp, which the table above turned down. No order of stamps is used, and a gap shows in the list. What remains is that a second history would have to cut the same batch in the same nanosecond. A digest of the lines would cost a pass over each commit on three machines.
+
+**Tests.** `RevertedDiskTest` in keeper_test.cc. The simulator demands that no sound disk's descent lacks what any keeper holds, and after `revert` that the machine doesn't load its own commits beside the keeper's. `forked_disk_believed` is planted against that.
+
 ## What is left
 
-Both take a revert by less than about 40 ms.
-
 - **A replica of a pair** that is back before its partner has gone on without it, which is about 200 ms. Only the partner could tell, and the third seat votes without waiting for that one, since it may be dead. To close this, the words would need a digest of the link, and each vote a round trip more.
-- **A machine that loses power** between the revert and the first word that it hears. Its disk may then have a commit or two of its own, under the keeper's positions. This one holds for a revert of any length. To close it, each commit would have to name its predecessor by digest, on both disks.
+- **Both replicas' disks are slow at the moment of the snapshot,** the primary's so that it leaves commits out, and a tail is later anchored among those. The earliest commit of that reach may then be from after the revert, and still have the anchor in its descent. It takes faults on two machines.

@@ -57,7 +57,7 @@ set(aims ${CMAKE_CURRENT_SOURCE_DIR}/aims)
 set(scripts ${CMAKE_CURRENT_SOURCE_DIR}/scripts)
 sim_test(missed_standby --script ${aims}/missed_standby.script --runs 200)
 foreach(aim member_forgets nobody_is_left_to_tell old_disk_boots_first only_the_spare_knows snapshot
-    snapshot_and_restart takeover_with_slow_arbiter)
+    reverted_primary_loses_power snapshot_and_restart takeover_with_slow_arbiter)
   sim_test(${aim} --script ${aims}/${aim}.script --runs 100)
 endforeach()
 sim_test(late_enrolment --script ${aims}/late_enrolment.script --runs 300)
