@@ -39,7 +39,7 @@ Each giving names the present set before the next, so eight deploys that fail ca
 
 ## What stays a limit
 
-**A large file of the machine's.** In a pair, `open` waits until the backup has opened its own copy, or the image has a spare one. A lone primary has nobody to ask. Files of up to 8 MiB are nearly always in the commit that clears the answer, and larger ones follow within 40 ms for each MiB.
+**A large file of the machine's** ([since closed](a-lone-primary-copies-what-it-opens.md))**.** In a pair, `open` waits until the backup has opened its own copy, or the image has a spare one. A lone primary has nobody to ask. Files of up to 8 MiB are nearly always in the commit that clears the answer, and larger ones follow within 40 ms for each MiB.
 To copy each inside `open` would stop the server for as long as the tail takes to carry it, in every failover, though the other machines nearly always have the file: that trades P3 for an operator's mistake. And such a file is the machine's (rule 23), so the next `open` would fail there anyway.
 The test shows what is lost: the other two serve, with all that clients were told, and reads of that descriptor give `EIO` until the file is installed.
 

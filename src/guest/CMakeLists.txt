@@ -34,6 +34,7 @@ add_library(abreast-guest SHARED
   filesystem/stored_file.cc filesystem/tree.cc filesystem/unix_sockets.cc filesystem/volumes.cc
   filesystem/disk/backups_disk.cc filesystem/disk/disk.cc filesystem/disk/disk_number.cc
   filesystem/disk/disk_locks.cc filesystem/disk/disk_origin.cc filesystem/disk/read_blocks.cc filesystem/disk/rescue.cc
+  filesystem/disk/sole_files.cc
   network/endpoint.cc network/interfaces.cc network/netlink.cc network/open_queries.cc
   network/udp.cc network/udp_options.cc network/udp_output.cc
   tcp/connect.cc tcp/connection.cc tcp/dial.cc tcp/hand_over.cc tcp/input.cc tcp/listener.cc

@@ -25,6 +25,7 @@
 #include "guest/filesystem/disk/disk_locks.h"
 #include "guest/filesystem/disk/disk_origin.h"
 #include "guest/filesystem/disk/rescue.h"
+#include "guest/filesystem/disk/sole_files.h"
 #include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/hand_over.h"
 #include "guest/filesystem/paths.h"
@@ -154,6 +155,7 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start(int, char**
              return std::ranges::any_of(
                  kOperatorsSignals, [](int signal) { return action_for(signal).has_handler(); });
            },
+       .has_sole_file = sole_files::any,
        .before_cut = prepare_files_for_cut,
        .after_cut = check_files,
        .after_clock_step = cancel_timer_files});

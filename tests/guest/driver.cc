@@ -129,6 +129,7 @@ void Driver::read_until(wire::RecordKind last, Output& output) {
       for (draws_.clear(); const auto draw = reader.take<uint64_t>();) draws_.push_back(*draw);
       runaway_threads_ = consumed.runaway_threads;
       has_paused_call_ = consumed.has_paused_call != 0;
+      has_sole_file_ = consumed.has_sole_file != 0;
       has_inner_waits_ = consumed.has_inner_waits != 0;
       return;
     }

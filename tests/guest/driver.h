@@ -84,6 +84,7 @@ class Driver {
   bool is_listening() const { return is_listening_; }
   int runaway_threads() const { return runaway_threads_; }
   bool has_inner_waits() const { return has_inner_waits_; }
+  bool has_sole_file() const { return has_sole_file_; }
   bool has_paused_call() const { return has_paused_call_; }
   wire::ServerPhase phase() const { return phase_; }
   const std::vector<std::string>& endings() const { return endings_; }  // that it has outlasted
@@ -114,6 +115,7 @@ class Driver {
   int runaway_threads_ = 0;
   bool has_inner_waits_ = false;
   bool has_paused_call_ = false;
+  bool has_sole_file_ = false;
   int64_t now_ns_ = kFirstStampNs;
   int64_t next_timer_ns_ = kFirstStampNs;
 };

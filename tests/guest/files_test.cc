@@ -827,19 +827,23 @@ class Paired : public Files {
     const size_t before = client().received.size();
     for (client().ask("open disk/" + name); client().received.size() == before && batches-- > 0;) {
       meanwhile_();
-      if (auto question = session_->guest.process().take_question()) {
-        ++questions_;
-        swap_disks();
-        twin_.process().ask(*question);
-        while (twin_.process().is_checking_files()) std::this_thread::sleep_for(1ms);
-        session_->guest.set_file_answer(twin_.process().take_answer().value());
-        swap_disks();
-      }
-      session_->guest.skip(1ms);
-      client().run();
+      run_batch();
     }
     client().acknowledge();
     return client().received.substr(before);
+  }
+
+  void run_batch() {
+    if (auto question = session_->guest.process().take_question()) {
+      ++questions_;
+      swap_disks();
+      twin_.process().ask(*question);
+      while (twin_.process().is_checking_files()) std::this_thread::sleep_for(1ms);
+      session_->guest.set_file_answer(twin_.process().take_answer().value());
+      swap_disks();
+    }
+    session_->guest.skip(1ms);
+    client().run();
   }
 
   std::string read_after_failover(const std::string& name) {
@@ -896,15 +900,6 @@ TEST_F(Paired, OneThatItHasJustVouchedForIsNotAskedForAgain) {
   EXPECT_EQ(questions_after_opening(), 3) << "It is another backup.";
 }
 
-TEST_F(Paired, OneThatNeitherItNorTheImageCanHaveIsOpenedOnlyOnceTheBackupHasLeft) {
-  start_without_memory_for_cards();
-  EXPECT_EQ(open("cards", "new"), "");
-  EXPECT_THAT(twin_.process().unlike_twin(), Optional(HasSubstr("/cards")));
-  session_->guest.set_file_answer({});
-  client().wait(50ms);
-  EXPECT_EQ(client().received, "ok\n");
-}
-
 TEST_F(Paired, ATakeoverDuringTheOpenGivesTheNextMachinesFile) {
   put("disk/cards", "old" + kTooMuchToSpare);
   start(short_of_room());
@@ -934,7 +929,8 @@ TEST_F(Paired, SuchABackupCanReadTheFileIfItTakesOver) {
 TEST_F(Paired, OrElseTheOpenIsRefusedIfThereIsNoMemoryForACopy) {
   start_without_memory_for_cards();
   EXPECT_EQ(open("cards", "new", 1900), "ENOMEM\n");
-  EXPECT_THAT(session_->guest.log(), HasSubstr("can't leave lacks the file"));
+  EXPECT_THAT(session_->guest.log(), HasSubstr("no backup has the file"));
+  EXPECT_EQ(twin_.process().unlike_twin(), std::nullopt) << "Its leaving would save nothing.";
 }
 
 TEST_F(Paired, TheServerDoesNotWaitLongForOneThatTheBackupLacks) {
@@ -947,7 +943,17 @@ TEST_F(Paired, TheServerDoesNotWaitLongForOneThatTheBackupLacks) {
 // The backup has been put out, and a keeper is given each commit.
 class Lone : public Paired {
  protected:
-  void lose_backup() { session_->guest.set_file_answer({.is_given = 1}); }
+  void lose_backup() {
+    client().run();
+    session_->guest.set_file_answer({.is_given = 1});
+  }
+  void start_before_any_backup() {
+    put("disk/cards", "old" + kTooMuchToSpare);
+    start(short_of_room());
+    session_->guest.set_file_answer({.is_given = 1});
+    ASSERT_EQ(open("cards", "old" + kTooMuchToSpare, 5), "ok\n");
+    ASSERT_TRUE(session_->guest.has_sole_file());
+  }
   uint64_t image_mib() { return session_->guest.process().resident_bytes() >> 20; }
 };
 
@@ -971,25 +977,83 @@ TEST_F(Lone, SoCanOneForWhichOthersHaveLeftNoRoom) {
   EXPECT_EQ(read_after_failover("cards"), "old\n");
 }
 
-TEST_F(Lone, OneThatTheLatestBackupHadIsNotCopied) {
-  const std::string text = letters(30 << 20);
+TEST_F(Lone, SoCanOneThatIsTooLargeForASpareCopy) {
+  put("disk/cards", "old" + kTooMuchToSpare);
+  start(short_of_room());
+  lose_backup();
+  ASSERT_EQ(open("cards", "new", 1900), "ok\n");
+  EXPECT_EQ(read_after_failover("cards"), "old\n");
+}
+
+TEST_F(Lone, OneThatTheLatestBackupHadIsCopiedAllTheSame) {
+  const std::string text = "old" + letters(3 << 20);
   put("disk/cards", text);
   start(in_folder());
+  ASSERT_EQ(open("cards", text), "ok\n");
+  client().ask("close");
+  lose_backup();
   const uint64_t before = image_mib();
-  fs::last_write_time(folder_ / "disk/cards", fs::file_time_type());
-  meanwhile_ = [&] { fs::last_write_time(folder_ / "backups/cards", fs::file_time_type()); };
+  ASSERT_EQ(open("cards", "new"), "ok\n");
+  EXPECT_GE(image_mib(), before + 2);
+}
+
+TEST_F(Lone, OneThatNoCopyCouldHoldIsRefused) {
+  start_without_memory_for_cards();
+  lose_backup();
+  EXPECT_EQ(open("cards", "new", 1900), "ENOMEM\n");
+}
+
+TEST_F(Lone, UnlessABackupThatHasItComesInTime) {
+  put("disk/cards", "old" + kTooMuchToSpare);
+  start(short_of_room());
+  lose_backup();
+  meanwhile_ = [&, batches = 0]() mutable {
+    if (++batches == 300) session_->guest.set_file_answer({.has_backup = 1});
+  };
+  ASSERT_EQ(open("cards", "old" + kTooMuchToSpare, 350), "ok\n");
+  EXPECT_EQ(read_after_failover("cards"), "old\n");
+}
+
+TEST_F(Lone, OneThatIsTooLargeForASpareCopyIsOpenedAtOnceIfTheLatestBackupHadIt) {
+  const std::string text = "old" + kTooMuchToSpare;
+  put("disk/cards", text);
+  start(short_of_room());
   ASSERT_EQ(open("cards", text), "ok\n");
   client().ask("close");
   lose_backup();
   session_->guest.skip(1min);
-  ASSERT_EQ(open("cards", text), "ok\n");
-  EXPECT_LT(image_mib(), before + 10);
+  ASSERT_EQ(open("cards", text, 5), "ok\n");
   client().ask("close");
   session_->guest.set_file_answer({.has_backup = 1});
-  client().run();
   lose_backup();
-  ASSERT_EQ(open("cards", "new"), "ok\n");
-  EXPECT_GE(image_mib(), before + 29) << "It was another backup.";
+  EXPECT_EQ(open("cards", text, 5), "") << "It was another backup.";
+}
+
+TEST_F(Lone, OneThatIsOpenedBeforeTheFirstBackupIsSoleUntilThatHasIt) {
+  start_before_any_backup();
+  session_->guest.set_file_answer({.has_backup = 1});
+  for (int batch = 0; batch < 50; ++batch) run_batch();
+  EXPECT_FALSE(session_->guest.has_sole_file());
+  EXPECT_EQ(read_after_failover("cards"), "old\n");
+}
+
+TEST_F(Lone, NotUntilThereIsOneThatLacksIt) {
+  start_before_any_backup();
+  put("backups/cards", "new");
+  session_->guest.set_file_answer({.has_backup = 1});
+  for (int batch = 0; batch < 50; ++batch) run_batch();
+  EXPECT_TRUE(session_->guest.has_sole_file());
+  client().ask("close");
+  EXPECT_FALSE(session_->guest.has_sole_file());
+}
+
+TEST_F(Lone, OrUntilItHasBeenCopiedForWantOfABackup) {
+  start_before_any_backup();
+  client().wait(4s);
+  EXPECT_TRUE(session_->guest.has_sole_file());
+  client().wait(3s);
+  EXPECT_FALSE(session_->guest.has_sole_file());
+  EXPECT_EQ(read_after_failover("cards"), "old\n");
 }
 
 TEST_F(Lone, OneThatIsOpenedForEachRequestIsCopiedOnceAndLetGoLater) {
@@ -997,8 +1061,11 @@ TEST_F(Lone, OneThatIsOpenedForEachRequestIsCopiedOnceAndLetGoLater) {
   start(in_folder());
   lose_backup();
   ASSERT_EQ(open("cards", "new"), "ok\n");
-  client().ask("close");
-  EXPECT_EQ(open("cards", "new", 0), "ok\n");
+  for (int request = 0; request < 3; ++request) {
+    client().ask("close");
+    client().wait(6s);
+    EXPECT_EQ(open("cards", "new", 0), "ok\n");
+  }
   client().ask("close");
   client().wait(11s);
   EXPECT_EQ(open("cards", "new", 0), "");
@@ -1036,13 +1103,13 @@ TEST_F(Feed, IsOpenedWhileItGrowsAndCostsNoBackup) {
   EXPECT_EQ(twin_.process().unlike_twin(), std::nullopt);
 }
 
-TEST_F(Feed, ThatIsRewrittenWithoutRestIsOpenedOnceTheBackupHasLeft) {
+TEST_F(Feed, ThatIsRewrittenWithoutRestIsRefusedIfTheBackupLacksIt) {
   meanwhile_ = [&, count = 0]() mutable {
     overwrite(0, std::to_string(++count));
     add("more");
-    if (twin_.process().unlike_twin()) session_->guest.set_file_answer({});
   };
-  EXPECT_EQ(open("feed", "other", 2500), "ok\n");
+  EXPECT_EQ(open("feed", "other", 2500), "ENOMEM\n");
+  EXPECT_EQ(twin_.process().unlike_twin(), std::nullopt);
 }
 
 TEST_F(Feed, IsReadOnAfterAFailoverAndFollowedWhenTheNextDiskHasCaughtUp) {

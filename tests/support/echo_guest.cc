@@ -53,6 +53,7 @@ void EchoGuest::run() {
                                                      .has_paused_call = has_paused_call,
                                                      .setbacks = setbacks,
                                                      .lacks_file = lacks_file,
+                                                     .has_sole_file = has_sole_file,
                                                      .batch = batch.number,
                                                      .next_timer_ns = next_timer_ns,
                                                      .may_hang_unseen = may_hang_unseen})}));

@@ -47,6 +47,7 @@ class EchoGuest {
   bool has_paused_call = false;
   uint8_t setbacks = 0;  // until the next cut
   bool lacks_file = false;
+  bool has_sole_file = false;
   int64_t next_timer_ns = INT64_MAX;
   std::vector<int> questions;    // the numbers of those that it was asked
   wire::FileAnswer file_answer;  // the latest batch's

@@ -651,18 +651,40 @@ class FilesOfALonePrimary(DeployTest):
         self.assertEqual(ask(client, "balance"), 900)
         self.deploy(lab, self.own_python(), "--yes")
 
-    def test_a_large_file_of_its_own_disk_costs_only_the_reads_of_that_file(self):
+    def assert_report_outlasts_it(self, lab, machine, client):
+        self.assertEqual(ask(client, "os.read(report, 1)"), b"x")
+        lab.fault(f"kill {machine}")
+        (self.root / "report").rename(self.root / "away")
+        self.assertEqual(ask(client, "os.pread(report, 1, (32 << 20) - 1), balance"), (b"x", 900))
+
+    def test_so_does_a_file_of_its_own_disk_that_is_too_large_for_a_spare_copy(self):
         lab = self.start_lab(guest=obliging.COMMAND, set=["guest.files_mib=64"])
         winner = self.part(lab)
         (path := self.root / "report").write_bytes(b"x" * (32 << 20))
         client = self.open_account(lab)
-        self.assertEqual(ask(client, f"os.read(report := os.open('{path}', os.O_RDONLY), 1)"), b"x")
-        lab.fault(f"kill {winner}")
-        away = path.rename(self.root / "away")
-        self.assertEqual(ask(client, "balance"), 900)
-        self.assertEqual(ask(client, "os.read(report, 1)"), "EIO")
-        away.rename(path)
-        self.assertEqual(ask(client, "os.read(report, 1), balance"), (b"x", 900))
+        ask(client, f"(report := os.open('{path}', os.O_RDONLY))")
+        self.assert_report_outlasts_it(lab, winner, client)
+
+    def test_also_if_the_server_has_never_had_a_backup(self):
+        lab = self.start_lab(guest=obliging.COMMAND, set=["guest.files_mib=64"])
+        winner = self.part(lab)
+        self.deploy(lab, self.own_python(), "--yes")
+        (path := self.root / "report").write_bytes(b"x" * (32 << 20))
+        client = self.open_account(lab)
+        ask(client, f"(report := os.open('{path}', os.O_RDONLY))")
+        self.assert_report_outlasts_it(lab, winner, client)
+
+    def test_a_server_that_opens_one_too_large_for_any_copy_as_it_starts_is_served_and_deployed(self):
+        with open(path := self.root / "report", "wb") as report:
+            report.truncate(256 << 20)
+        command = [*obliging.COMMAND[:-1], f"report = open('{path}', 'rb')\n{obliging.COMMAND[-1]}"]
+        lab = self.start_lab(guest=command, storage="none", set=["guest.files_mib=1", "guest.memory_mib=128"])
+        self.open_account(lab)
+        self.deploy(lab, command, "--yes")
+        client = self.open_account(lab)
+        lab.wait_protected()
+        lab.kill("primary")
+        self.assertEqual(ask(client, "report.read(1), balance"), (b"\0", 900))
 
 
 class LargeDeploys(DeployTest):

@@ -128,10 +128,18 @@ class LargeFiles(ServerTest):
         self.assertEqual(lab.status()["epoch"], before["epoch"])
         self.assert_read_after_failover(lab, fd)
 
-    def test_a_backup_that_lacks_one_for_which_the_image_has_no_room_stops_and_names_it(self):
+    def test_one_that_the_backup_lacks_and_the_image_has_no_room_for_is_refused_and_costs_no_backup(self):
         lab = self.start(set=["guest.files_mib=1", "guest.memory_mib=128"])
-        backup = lab.status()["backup"]
-        self.open_cards(lab, is_on_backup=False, size=256 << 20)
+        before = lab.wait_protected()
+        self.assertEqual(self.open_cards(lab, is_on_backup=False, size=256 << 20)[0], "ENOMEM")
+        self.assertEqual(lab.wait_protected()["epoch"], before["epoch"])
+
+    def test_a_backup_that_joins_without_one_for_which_the_image_has_no_room_stops_and_names_it(self):
+        lab = self.start(set=["guest.files_mib=1", "guest.memory_mib=128"])
+        backup = lab.wait_protected()["backup"]
+        self.open_cards(lab, size=256 << 20)
+        lab.kill(backup)
+        lab.fault("restart")
         lab.wait_for("its refusal", lambda _: f"has {self.disk}/cards open" in lab.log(backup), 20)
 
     def test_mapping_one_is_not_taken_for_a_hang(self):

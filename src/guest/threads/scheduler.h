@@ -17,6 +17,7 @@ struct BatchHooks {
   int64_t (*next_timer_ns)();
   bool (*is_listening)();
   bool (*handles_operators_signal)();
+  bool (*has_sole_file)();
   void (*before_cut)();
   void (*after_cut)();  // when the image may be the twin's
   void (*after_clock_step)();

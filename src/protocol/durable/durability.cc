@@ -69,6 +69,12 @@ void Durability::on_partner_gone() {
   has_lost_partner_ = true;
 }
 
+void Durability::on_guest_consumed(const wire::Consumed& consumed) {
+  readable_from_ = consumed.has_sole_file != 0 ? UINT64_MAX
+                   : awaits_file()             ? consumed.batch
+                                               : readable_from_;
+}
+
 void Durability::lead(const Situation& situation) {
   const Record& record = situation.record;
   // A partner would take a batch of an earlier epoch for a commit of this one.
@@ -95,6 +101,10 @@ void Durability::lead(const Situation& situation) {
     if (!partner_stores) clearance_.with_backup = std::min(clearance_.with_backup, on_disk);
   }
   if (may_use_logs()) clearance_.with_backups_log = log_.synced_through();
+  for (uint64_t* batch :
+       {&clearance_.without_backup, &clearance_.with_backup, &clearance_.with_backups_log}) {
+    if (!is_alone_ && (awaits_file() || *batch < readable_from_)) *batch = 0;
+  }
   await_disks();
 
   // A partner may say anything.

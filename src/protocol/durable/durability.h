@@ -10,6 +10,8 @@
 //
 // Only commits of the record's epoch count, since votes compare epochs first. A joiner counts only
 // once the record names it, since until then its guest can't claim the service.
+//
+// Nor does a commit count whose guest has a file open that no second machine could read.
 #pragma once
 
 #include "protocol/durable/input_log.h"
@@ -59,6 +61,8 @@ class Durability {
   void on_partner(bool is_in_step);
   void on_partners(const Saved& saved) { partners_.value() = saved; }
   void on_partner_gone();
+  void on_guest_consumed(const wire::Consumed& consumed);
+  bool awaits_file() const { return readable_from_ == UINT64_MAX; }
   void lead(const Situation& situation);
   const Clearance& clearance() const { return clearance_; }
   // No other seat holds what leaves just now.
@@ -121,6 +125,7 @@ class Durability {
   bool grows_tail_ = false;
   bool anchor_is_old_ = false;
   bool has_lost_partner_ = false;
+  uint64_t readable_from_ = 0;        // the first batch since the guest last had a sole file
   uint64_t last_cleared_ = 0;         // a batch, of any epoch
   uint64_t cleared_with_keeper_ = 0;  // and of this one
   // These are by the awake clock.

@@ -646,6 +646,18 @@ TEST_F(NodeTest, QuestionAboutAFileWaitsForAnInstallAndItsAnswerEndsWithTheBacku
   EXPECT_TRUE(alone.is_given && !alone.has_file && alone.number == 0) << "A keeper has commits.";
 }
 
+TEST_F(NodeTest, NoAnswerLeavesWhileTheServerHasAFileThatNoOtherMachineCouldRead) {
+  pair.kill('B');
+  ASSERT_TRUE(pair.run_until([&] { return !pair.arbiter.record().backup; }));
+  ASSERT_EQ(ask("x"), "x");
+  a().guest().has_sole_file = true;
+  send("y");
+  EXPECT_FALSE(receives_within("xy", 3s));
+  EXPECT_NE(a().node().status().note.find("no other machine is known to have"), std::string::npos);
+  a().guest().has_sole_file = false;
+  EXPECT_TRUE(receives_within("xy", 1s));
+}
+
 TEST_F(NodeTest, BackupThatIsUnfitKeepsItsStateUntilTheRecordHasChanged) {
   a().arbiter_cut = b().arbiter_cut = true;
   b().node().on_image(ImageEvent::kGuestStopped, 0);

@@ -312,6 +312,11 @@ std::string Primary::note_on_wait() const {
         "Start {0}, or give another machine storage. To turn storage off, start {0} without it.",
         session_.record().disks.front().machine);
   }
+  if (durability_.awaits_file()) {
+    return "No answer can leave, since the server has a large file open that no other machine is "
+           "known to have. Start a backup that has the file, or wait for its copy, if "
+           "`guest.memory_mib` has room for one.";
+  }
   if (!files_are_held() && !replica_.file_copies.trouble().empty()) {
     return fmt::format("No answer can leave, since {} cannot be given the server's program. {}",
                        keeper.name(), replica_.file_copies.trouble());

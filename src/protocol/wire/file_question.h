@@ -12,7 +12,7 @@ struct FileQuestion {
   static constexpr uint8_t kNumbers = 32;  // enough, since only one is open at a time
 
   uint8_t number = 0;
-  uint8_t is_last_chance = 0;  // a backup that lacks the file must leave
+  uint8_t is_last_chance = 0;  // only an earlier runtime says so, to its own twin
   std::array<uint8_t, 32> key{};
   std::array<char, 4096> path{};  // ends with a zero
 };

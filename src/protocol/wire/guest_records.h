@@ -241,7 +241,11 @@ struct Consumed {
   uint8_t has_paused_call = 0;
   // How often since the last cut this machine has failed the server: see guest/core/setbacks.h.
   uint8_t setbacks = 0;
-  uint8_t lacks_file = 0;  // the last that this machine had lost has not been found since
+  uint8_t lacks_file : 1 = 0;  // the last that this machine had lost has not been found since
+  // No other machine is known to be able to read one of the server's open files: see
+  // guest/filesystem/disk/sole_files.h.
+  uint8_t has_sole_file : 1 = 0;
+  uint8_t unused : 6 = 0;
   uint64_t batch = 0;
   int64_t next_timer_ns = 0;  // the stamp at which it next wants a batch; INT64_MAX for never
   uint8_t handles_fault = 0;  // a handler for a fault has begun within the last second, and runs

@@ -1,6 +1,6 @@
 #include "guest/filesystem/disk/backups_disk.h"
 
-#include "guest/core/refusals.h"
+#include "guest/core/machine.h"
 #include "guest/threads/long_call.h"
 
 namespace abreast::guest::backups_disk {
@@ -23,6 +23,7 @@ class Vouched {
   void add(const Digest& key) {
     word_on(key) = {key, backups_, takeovers().count, after(DiskOrigin::kVouchedForNs)};
   }
+  bool has_had_backup() const { return backups_ > 0; }
   void note_backup(bool exists) {
     if (has_backup_ == exists) return;  // a store each time would dirty the page
     has_backup_ = exists;
@@ -55,32 +56,47 @@ bool is_answered() {
   return exists() && backups_answer().is_given && backups_answer().number == number;
 }
 
+void ask(const DiskOrigin& origin) {
+  if (!is_open || asked_key != origin.key()) {
+    do number = (number + 1) % wire::FileQuestion::kNumbers;
+    while (is_answered());
+  }
+  asked_key = origin.key();
+  wire::FileQuestion question{.number = number, .key = asked_key};
+  origin.path().view().copy(question.path.data(), question.path.size() - 1);
+  control().question_for_twin.put(question);
+}
+
+std::optional<bool> read_answer() {
+  is_open = !is_answered();
+  if (!is_open && backups_answer().has_file) vouched.add(asked_key);
+  return is_open ? std::nullopt : std::optional<bool>(backups_answer().has_file);
+}
+
 }  // namespace
 
 bool exists() { return backups_answer().has_backup; }
 
 bool cannot_be_asked() { return !exists() && backups_answer().is_given; }
 
+bool has_ever_existed() { return vouched.has_had_backup(); }
+
 bool has_had(const DiskOrigin& origin) { return vouched.has_included(origin.key()); }
 
-std::optional<bool> has(const DiskOrigin& origin, bool is_last_chance) {
+std::optional<bool> has(const DiskOrigin& origin) {
   if (vouched.includes(origin.key())) return true;
   if (asker != nullptr) return wait_for_next_batch(), std::nullopt;
-  if (!is_open || asked_key != origin.key()) {
-    do number = (number + 1) % wire::FileQuestion::kNumbers;
-    while (is_answered());
-  }
-  asked_key = origin.key();
-  wire::FileQuestion question{number, is_last_chance, asked_key};
-  origin.path().view().copy(question.path.data(), question.path.size() - 1);
-  control().question_for_twin.put(question);
-
+  ask(origin);
   asker = running_thread;
   if (!is_answered()) pause_call_for(kAskAgainAfterNs);
   asker = nullptr;
-  is_open = !is_answered();
-  if (!is_open && backups_answer().has_file) vouched.add(asked_key);
-  return is_open ? std::nullopt : std::optional<bool>(backups_answer().has_file);
+  return read_answer();
+}
+
+std::optional<bool> has_so_far(const DiskOrigin& origin) {
+  if (vouched.includes(origin.key())) return true;
+  if (asker != nullptr) return std::nullopt;
+  return ask(origin), read_answer();
 }
 
 void take_answer() {
@@ -93,7 +109,6 @@ void give_answer() {
   if (!question) return;
   question->path.back() = 0;
   const bool has_file = DiskOrigin::keep_equal_copy(question->path.data(), question->key);
-  if (!has_file && question->is_last_chance != 0) name_unlike_file(question->path.data());
   wire::FileAnswer answer{.has_backup = 1, .is_given = 1, .has_file = has_file};
   answer.number = question->number;
   control().answer_for_twin.put(answer);

@@ -8,12 +8,16 @@ namespace abreast::guest::backups_disk {
 bool exists();
 // There is no backup to ask, and yet another machine may come to go on from this state.
 bool cannot_be_asked();
+// Whether this server has ever had one.
+bool has_ever_existed();
 // Whether the latest backup has said that it has the file, however long ago.
 bool has_had(const DiskOrigin& origin);
 
 // Gives nothing if no answer comes soon. Others may run meanwhile, and the image may be replaced.
 // A backup that has the file keeps it open from then on.
-std::optional<bool> has(const DiskOrigin& origin, bool is_last_chance);
+std::optional<bool> has(const DiskOrigin& origin);
+// The same, but it doesn't wait. Each call asks again, unless a thread is asking.
+std::optional<bool> has_so_far(const DiskOrigin& origin);
 // Call with each batch.
 void take_answer();
 

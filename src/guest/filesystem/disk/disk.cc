@@ -6,12 +6,12 @@
 #include "guest/core/identity.h"
 #include "guest/core/immortal.h"
 #include "guest/core/machine.h"
-#include "guest/core/memory_use.h"
 #include "guest/core/refusals.h"
 #include "guest/core/setbacks.h"
 #include "guest/core/timer.h"
 #include "guest/filesystem/disk/backups_disk.h"
 #include "guest/filesystem/disk/rescue.h"
+#include "guest/filesystem/disk/sole_files.h"
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/long_call.h"
 
@@ -24,12 +24,14 @@ namespace {
 constexpr int64_t kMaxBytesTaggedAhead = 64 << 20;
 constexpr int64_t kBytesTaggedOfLarger = 4 << 20;
 
-// Sees to it that the backup could read a file before the server can: the backup has its own copy
-// open, or the image has a spare one, or the backup has left. A takeover until then finds the
-// server still in its `open`, which gives it what that machine has.
-// Without a backup it is the same for whichever machine goes on from a keeper's commits.
+// Sees to it that a second machine could read a file before the server can: the backup has its own
+// copy open, or the image has a whole one. If neither can be had, the file is refused. A takeover
+// until then finds the server still in its `open`, which gives it what that machine has.
+// See journal/a-lone-primary-copies-what-it-opens.md.
 class Safekeeping {
  public:
+  enum class Outcome { kSafe, kSole, kRefused };
+
   static bool is_needed(int64_t size) {
     return (backups_disk::exists() || backups_disk::cannot_be_asked()) &&
            !rescue::comes_by_next_cut(size);
@@ -38,44 +40,47 @@ class Safekeeping {
   // Says for how many bytes it has worked, which is 0 in the end.
   int64_t step(Node& file) {
     const DiskOrigin& origin = file.origin();
-    if (file.has_whole_copy() || !origin.is_open_here()) return 0;
+    const bool is_alone = backups_disk::cannot_be_asked();
+    if (file.has_whole_copy() || !origin.is_open_here() || !(is_alone || backups_disk::exists()))
+      return 0;
     if (last_chance_at_ns_ == 0) last_chance_at_ns_ = after(kDeploymentTakesNs);
+    const bool is_late = now_ns() >= last_chance_at_ns_;
     // Each rewriting drops the copy, and its writer may never rest.
-    copy_has_failed_ |= has_copied_ && !file.has_begun_copy() && now_ns() >= last_chance_at_ns_;
-    const bool has_room =
-        !copy_has_failed_ && (file.has_begun_copy() || rescue::has_room_for(file.size()));
-    if (!backups_disk::exists()) return copies_unasked(file, has_room) ? copy(file) : 0;
-    // Small files may differ by design, as /etc/hosts does, and are not worth a question.
-    if (has_room && (backup_lacks_it_ || rescue::is_cheap(file.size()))) return copy(file);
-    // Sooner than cost the backup, the copy takes memory that the server has left.
-    const bool is_due = !has_room && now_ns() >= last_chance_at_ns_;
-    const bool must_leave =
-        is_due && (copy_has_failed_ || !has_memory_for(Contents::spare_bytes() + file.size()));
-    if (backup_lacks_it_ && is_due && !must_leave) return copy(file);
-    has_failed_ = backup_lacks_it_ && now_ns() >= last_chance_at_ns_ + kLeavingTakesNs;
-    if (has_failed_) return 0;
-    if (std::exchange(backup_lacks_it_, false)) return pause_call_for(kLookAgainAfterNs), 1;
-    const auto has = backups_disk::has(origin, must_leave);
+    copy_has_failed_ |= has_copied_ && !file.has_begun_copy() && is_late;
+    const bool is_outsize = !rescue::would_have_room_alone(file.size());
+    // Two disks have it, which is all that such a file ever has once a backup has left.
+    if (is_alone && is_outsize && backups_disk::has_had(origin)) return 0;
+    const bool awaits_first_backup = is_alone && !backups_disk::has_ever_existed();
+    if (awaits_first_backup && is_outsize) return outcome_ = Outcome::kSole, 0;
+
+    const bool is_only_here = is_alone || backup_lacks_it_;
+    if (!copy_has_failed_) {
+      // Small files may differ by design, as /etc/hosts does, and are not worth a question.
+      if ((is_only_here || rescue::is_cheap(file.size())) &&
+          (file.has_begun_copy() || rescue::has_room_for(file.size())))
+        return copy(file);
+      if (is_only_here && (is_late || (is_alone && !is_outsize)) && rescue::fits_in_memory(file))
+        return copy(file);
+    }
+    if (awaits_first_backup) return outcome_ = Outcome::kSole, 0;
+    if (is_only_here && now_ns() >= last_chance_at_ns_ + (is_alone ? kJoinTakesNs : 0))
+      return outcome_ = Outcome::kRefused, 0;
+    backup_lacks_it_ = false;
+    if (is_only_here) return pause_call_for(kLookAgainAfterNs), 1;
+    const std::optional<bool> has = backups_disk::has(origin);
     backup_lacks_it_ = has == false;
+    if (has == true && has_copied_) rescue::drop_outsize_copy(file);
     return has == true ? 0 : 1;
   }
 
-  bool has_failed() const { return has_failed_; }
+  Outcome outcome() const { return outcome_; }
 
  private:
   // Without room for a copy, a deployment has so long to reach the backup too.
   static constexpr int64_t kDeploymentTakesNs = 500 * kMillisecond;
-  // Without the arbiter the backup can't leave at all, and the server must not wait for that.
-  static constexpr int64_t kLeavingTakesNs = kSecond;
+  // And a warm spare so much longer, to become the backup.
+  static constexpr int64_t kJoinTakesNs = kSecond;
   static constexpr int64_t kLookAgainAfterNs = 20 * kMillisecond;
-
-  // Most files are on every machine, so no sound service may be stopped for long, or be refused:
-  // journal/a-lone-primary-copies-what-it-opens.md.
-  bool copies_unasked(Node& file, bool has_room) const {
-    if (!backups_disk::cannot_be_asked() || backups_disk::has_had(file.origin())) return false;
-    return has_room || (!copy_has_failed_ && rescue::would_have_room_alone(file.size()) &&
-                        has_memory_for(Contents::spare_bytes() + file.size()));
-  }
 
   int64_t copy(Node& file) {
     has_copied_ = true;
@@ -89,7 +94,7 @@ class Safekeeping {
   bool backup_lacks_it_ = false;
   bool has_copied_ = false;
   bool copy_has_failed_ = false;
-  bool has_failed_ = false;
+  Outcome outcome_ = Outcome::kSafe;
 };
 
 // Holds the latest files that had to be copied unasked open for a while, and so their copies. Or a
@@ -97,29 +102,43 @@ class Safekeeping {
 class LateCloser final : public Timer {
  public:
   void keep(Node& file) {
-    if (std::ranges::count(files_, &file, &HeldNode::get) != 0) return;
-    HeldNode& place = files_[count_++ % files_.size()];
-    close(place);
-    place.reset(&file.hold());
-    file.origin().count_open(1);
-    if (!is_linked()) set(after(kKeptForNs));
+    auto* place = std::ranges::find(kept_, &file, [](const Kept& kept) { return kept.file.get(); });
+    if (place == kept_.end()) {
+      place = std::ranges::min_element(kept_, {}, &Kept::until_ns);
+      close(*place);
+      place->file.reset(&file.hold());
+      file.origin().count_open(1);
+    }
+    place->until_ns = after(kKeptForNs);
+    if (!is_linked()) set(place->until_ns);
   }
 
  private:
   static constexpr int64_t kKeptForNs = 10 * kSecond;
 
-  static void close(HeldNode& file) {
-    if (file != nullptr && file->is_on_disk()) {
+  struct Kept {
+    HeldNode file;
+    int64_t until_ns = 0;
+  };
+
+  static void close(Kept& kept) {
+    if (Node* file = kept.file.get(); file != nullptr && file->is_on_disk()) {
       file->origin().count_open(-1);
       if (!file->origin().open_link.is_linked()) file->drop_copy();
     }
-    file.reset();
+    kept = {};
   }
   bool keeps_house() const override { return true; }
-  void fire(uint64_t) override { std::ranges::for_each(files_, close); }
+  void fire(uint64_t) override {
+    int64_t next_ns = kNever;
+    for (Kept& kept : kept_) {
+      if (now_ns() >= kept.until_ns) close(kept);
+      if (kept.file != nullptr) next_ns = std::min(next_ns, kept.until_ns);
+    }
+    set(next_ns);
+  }
 
-  std::array<HeldNode, 16> files_;
-  size_t count_ = 0;
+  std::array<Kept, 16> kept_;
 };
 
 Immortal<LateCloser> late_closer;
@@ -209,8 +228,9 @@ long read_ahead(const Path& path, Node* known, int64_t size, HeldNode& prepared)
     late_closer->keep(file);
   }
   if (file.is_on_disk()) file.origin().count_open(-1);
-  if (!safekeeping.has_failed()) return 0;
-  return refuse("open", "a backup that can't leave lacks the file, and a copy has no room", ENOMEM);
+  if (safekeeping.outcome() == Safekeeping::Outcome::kSole) sole_files::add(file.origin());
+  if (safekeeping.outcome() != Safekeeping::Outcome::kRefused) return 0;
+  return refuse("open", "no backup has the file, and the image can't hold a copy", ENOMEM);
 }
 
 }  // namespace abreast::guest::disk

@@ -429,6 +429,7 @@ void DiskOrigin::count_open(int change) {
   if (open_count_ == 0) {
     opened_count -= open_link.is_linked() ? 1 : 0;
     open_link.unlink();
+    sole_link.unlink();
   } else if (signed_ && !open_link.is_linked()) {
     opened->push_back(*this);
     ++opened_count;

@@ -104,6 +104,7 @@ class DiskOrigin : public boost::intrusive::set_base_hook<>, public heap::Alloca
   ListLink link;                   // among those that have several names
   ListLink open_link;
   ListLink lock_link;    // see disk_locks.cc
+  ListLink sole_link;    // see sole_files.h
   ListLink rescue_link;  // among those that are being copied in or tagged: see rescue.h
 
   // The regular files that the server has open on the disk.

@@ -4,7 +4,9 @@
 
 #include "guest/core/gauges.h"
 #include "guest/core/immortal.h"
+#include "guest/core/memory_use.h"
 #include "guest/core/timer.h"
+#include "guest/filesystem/disk/sole_files.h"
 #include "guest/filesystem/node.h"
 #include "guest/threads/scheduler.h"
 
@@ -92,9 +94,10 @@ class Rescuer final : public Timer {
       if (origin.is_due_on_backup(now_ns()) && !origin.is_due_on_backup(looked_at_ns))
         ask_for_checkpoint();
       const bool lacks_copy = !file.has_begun_copy() && origin.is_open_here();
-      const bool wants_spare = lacks_copy && has_room &&
-                               (has_been_open_for_long(origin) || origin.only_grows() ||
-                                take_early_bytes(origin.size()));
+      const bool wants_spare =
+          lacks_copy && (has_room ? has_been_open_for_long(origin) || origin.only_grows() ||
+                                        take_early_bytes(origin.size())
+                                  : sole_files::is_overdue(origin) && fits_in_memory(file));
       // One that finds no room is tried again at the next look.
       if (wants_spare || (lacks_copy && origin.has_lost_path))
         (void)file.begin_copy(wants_spare ? Node::Copy::kSpare : Node::Copy::kToBeTheFile);
@@ -176,6 +179,15 @@ bool would_have_room_alone(int64_t bytes) {
 }
 
 bool has_room_to_grow(int64_t bytes) { return fits(bytes, kShareOfGrown); }
+
+bool fits_in_memory(const Node& file) {
+  return has_memory_for(Contents::spare_bytes() + file.size());
+}
+
+void drop_outsize_copy(Node& file) {
+  if (file.is_on_disk() && !file.origin().has_lost_path && !would_have_room_alone(file.size()))
+    file.drop_copy();
+}
 
 bool is_cheap(int64_t bytes) { return bytes <= kBytesSparedAtOnce; }
 

@@ -10,6 +10,10 @@
 
 #include <cstdint>
 
+namespace abreast::guest {
+class Node;
+}
+
 namespace abreast::guest::rescue {
 
 // Call before each cut. What is too much to copy at once is copied between the next batches.
@@ -24,5 +28,10 @@ bool is_cheap(int64_t bytes);
 bool comes_by_next_cut(int64_t bytes);
 // Whether a spare copy that has been begun may take so many bytes more.
 bool has_room_to_grow(int64_t bytes);
+
+// Sooner than be on one machine only, a file takes the memory that the server has left. The second
+// gives that back, for a file that a backup has said it has.
+bool fits_in_memory(const Node& file);
+void drop_outsize_copy(Node& file);
 
 }  // namespace abreast::guest::rescue
