@@ -85,7 +85,7 @@ Time Primary::advance() {
   const Time next_deploy_step = keep_deploy();
   if (successor()) return clocks.now;
   // No change of the pair is acted on until the old build is back, if that is still needed.
-  if (deploy_.trial && session_.record().epoch != deploy_.epoch &&
+  if (deploy_.trial && (session_.record().epoch != deploy_.epoch || session_.has_gone_back()) &&
       (session_.record().names(replica_.self) || session_.record().stands_by(replica_.self))) {
     clients.silence();
     return std::min(next_deploy_step, clocks.now + replica_.settings.heartbeat);

@@ -97,6 +97,7 @@ Time Primary::keep_deploy() {
 std::optional<std::string> Primary::hindrance_to_deploy() const {
   if (session_.record().epoch != deploy_.epoch || peer_.has_value() != deploy_.has_backup)
     return "The pair changed during the deploy.";
+  if (session_.has_gone_back()) return "This machine has been put back to an earlier moment.";
   if (const auto fault = peer_ ? peer_fault() : std::nullopt)
     return fmt::format("The pair is parting: {}.", *fault);
   if (wants_switchover()) return "A switchover was asked for during the deploy.";
