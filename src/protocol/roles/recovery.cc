@@ -543,6 +543,7 @@ void Recovery::load() {
   }
   note_ = "Loading the service with the commits that a keeper holds.";
   replay_.emplace(replica_, source.mark, store::LoggedInput{});
+  logged_batch_ = 0;  // an earlier epoch's
   replica_.environment.load_image_with(*source.plan);
 }
 

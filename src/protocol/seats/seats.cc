@@ -225,7 +225,8 @@ void Seats::compose(const Standing& standing) {
   stance.memory = is_sure_  ? Memory::kSure
                   : record_ ? memory_by_hearing(table(), arbiter_agrees_)
                             : Memory::kInDoubt;
-  is_sure_ |= has_oath && stance.memory == Memory::kSure;
+  // A disk that is put back far enough has a record with fewer seats, and so fewer to hear.
+  is_sure_ |= has_oath && stance.memory == Memory::kSure && record_->seats.size() == kSeats;
   stance.can_write = is_open_ && status.trouble.empty();
   stance.runs_guest = settings_.runs_guest;
   stance.is_stalled = is_stalled_ && standing.place == Place::kPrimary;

@@ -161,6 +161,22 @@ TEST_F(SeatsTest, KeeperThatWasPutBackElectsNobodyUntilItHasHeardThePrimary) {
   EXPECT_EQ(all.claim('B', kGuestOfEpoch1), Claim::kStale) << "it has learnt the floor";
 }
 
+TEST_F(SeatsTest, FounderThatWasPutBackToItsFirstRecordMustStillHearTheOthers) {
+  const Record latest = all.record;
+  all.record.seats = {*latest.seat_with(all['A'].stance().seat_id)};
+  all.record.backup.reset();
+  all.record.revision = 0;
+  const Oath oath{all['A'].stance().seat_id, all['A'].stance().promised, all.record};
+  all.kill('B');
+  all.start('A', {.is_open = true, .promise = {{oath.term(), encode_oath(oath)}}});
+  all.record = latest;
+  all['A'].seats.advance({});
+  ASSERT_EQ(all['A'].stance().memory, Memory::kSure) << "it knows of no other seat";
+  all.run(500ms);
+  ASSERT_EQ(all['A'].seats.record(), latest);
+  EXPECT_FALSE(all['A'].stance().may_vote());
+}
+
 TEST_F(SeatsTest, RestartedSeatThatHearsOnlyThePrimaryBacksItOnlyInANewEpoch) {
   leave_b_behind();
   all.start('C', all['C'].disk);
