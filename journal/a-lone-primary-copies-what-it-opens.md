@@ -33,7 +33,7 @@ A backup used to leave if it lacked a file that no copy could hold. That now sav
 
 A commit counts only from the first batch without such a file, and not as soon as there is none: an earlier commit has the file open, and no copy.
 
-**What is left.** A pair without storage releases by its twins' agreement. If a new build opens an outsize file that the backup lacks, the trial's answers may leave before the backup has heard that nothing is cleared.
+A pair without storage releases by its twins' agreement, and a new build's state reaches the backup with the next `Cut`. So the primary withdraws its clearance as soon as the guest reports such a file, on the same stream and ahead of that `Cut`.
 
 **The cost.** A lone primary's first `open` of a file takes about 2 ms for each MiB, and keeps to the pace of the commits. So does a deploy's, within its time limit. That has not been measured under load.
 

@@ -115,6 +115,7 @@ class ScriptedEnvironment : public replica::Environment {
   void send_to_mount(const wire::Segment& segment) override {
     to_mounts.emplace_back(segment).payload = {};
   }
+  const std::deque<Buffer>& held_stream() const { return stream_; }
   bool frames_have_left() override { return !frames_held && now_ >= frames_leave_at_; }
   void send_probe(Bytes frame) override;
   void hear_shared_mac(bool /*hears*/) override {}

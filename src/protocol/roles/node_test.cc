@@ -658,6 +658,29 @@ TEST_F(NodeTest, NoAnswerLeavesWhileTheServerHasAFileThatNoOtherMachineCouldRead
   EXPECT_TRUE(receives_within("xy", 1s));
 }
 
+// As when a new build's first checkpoint follows its trial.
+TEST_F(NodeTest, NorFromAPairWhoseBackupHasSuchACheckpointAtOnce) {
+  a().guest_hung = true;
+  a().node().request_checkpoint();
+  send("?");
+  pair.run(5ms);
+  a().guest().has_sole_file = true;
+  a().guest_hung = false;
+  b().stream_held = true;
+  pair.run(5ms);
+  const auto place_of = [&]<typename Body>(Body) {
+    return std::ranges::find_if(b().held_stream(), [](const Buffer& bytes) {
+      return std::holds_alternative<Body>(decode_message(bytes).value().body);
+    });
+  };
+  ASSERT_TRUE(place_of(Cut{}) != b().held_stream().end());
+  EXPECT_TRUE(place_of(Clearance{}) < place_of(Cut{}));
+  b().stream_held = false;
+  EXPECT_FALSE(receives_within("A", 200ms));
+  a().guest().has_sole_file = false;
+  EXPECT_TRUE(receives_within("A", 200ms));
+}
+
 TEST_F(NodeTest, BackupThatIsUnfitKeepsItsStateUntilTheRecordHasChanged) {
   a().arbiter_cut = b().arbiter_cut = true;
   b().node().on_image(ImageEvent::kGuestStopped, 0);

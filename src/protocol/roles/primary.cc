@@ -446,6 +446,7 @@ void Primary::on_guest_output(const Output& output) {
 void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   has_listened_ |= consumed.not_listening == 0;
   durability_.on_guest_consumed(consumed);
+  if (durability_.awaits_file()) update_clearance();  // ahead of this batch's Cut, if it is one
   server_has_ended_ = consumed.phase == wire::ServerPhase::kEnded;
   guest_consumed_at_ = replica_.clocks.awake;
   answer_waits_.on_consumed(consumed.batch, replica_.clocks.now);
