@@ -63,14 +63,25 @@ void ArbiterSession::follow_seats() {
   if (record_.primary == self_ && trust() != Trust::kForeign) keep_seats();
 }
 
+// It may replace an arbiter's record that is behind only if a seat backs the epoch.
+bool ArbiterSession::write_is_stuck() const {
+  return is_writing() && Stamp::of(next_).shares_epoch_with(Stamp::of(record_)) && !overrules_ &&
+         trust() == Trust::kBehind && seats_.epoch_is_spoilt() && !seats_.may_restore_record();
+}
+
 // A claim that has no vote may be waiting for just that seat, and its role will make it again.
 void ArbiterSession::keep_seats() {
+  if (write_is_stuck()) {
+    has_given_up_write_ = true;
+    stage_ = Stage::kSettled;
+  }
   const bool is_free = !swapping() || (seats_.claim() == Seats::Claim::kAsking && !is_writing());
   // No seat backs a spoilt epoch, so only a new one can replace an arbiter's record that is behind.
   const bool is_sound = trust() == Trust::kSound;
   if (!is_free || clocks_.now > (is_sound ? vouched_at_ : shown_at_) + kElectionTakes) return;
   const bool has_second = std::ranges::any_of(seats_.others(), &OtherSeat::counts);
-  if (is_sound && (seats_.wanted_seats() || (record_.serves_alone && has_second))) {
+  if (is_sound && !has_given_up_write_ &&
+      (seats_.wanted_seats() || (record_.serves_alone && has_second))) {
     Record next = record_;
     ++next.revision;
     next.seats = seats_.wanted_seats().value_or(record_.seats);
@@ -78,7 +89,7 @@ void ArbiterSession::keep_seats() {
     seats_.drop_claim();
     seats_.note_proposed(next.seats);
     begin(Stage::kSeating, std::move(next));
-  } else if (!swapping() && seats_.epoch_is_spoilt() && !is_stale_) {
+  } else if (!swapping() && (seats_.epoch_is_spoilt() || has_given_up_write_) && !is_stale_) {
     Record next = with_only(self_, "no second seat could back the last epoch");
     next.standby = record_.backup ? record_.backup : record_.standby;
     swap(std::move(next));
@@ -213,7 +224,7 @@ void ArbiterSession::adopt(const Record& record) {
   stage_ = Stage::kSettled;
   rival_.reset();
   wanted_since_.reset();
-  is_stale_ = overrules_ = false;
+  is_stale_ = overrules_ = has_given_up_write_ = false;
   asked_at_ = Time::min();
 }
 
@@ -263,6 +274,7 @@ void ArbiterSession::swap(Record next) {
     return begin(Stage::kClaiming, std::move(next));
   }
   ABREAST_CHECK(record_.primary == self_ && next.seats == record_.seats);
+  if (has_given_up_write_) return;
   next.revision = record_.revision + 1;
   begin(Stage::kWriting, seats_.with_disks(std::move(next)));
 }

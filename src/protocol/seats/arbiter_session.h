@@ -120,6 +120,7 @@ class ArbiterSession {
   bool is_disowned() const { return rival_ || has_gone_back_; }
   bool is_writing() const { return stage_ >= Stage::kWriting; }
   Record forked(const std::string& reason) const;
+  bool write_is_stuck() const;
   void keep_seats();
   void begin(Stage stage, Record next);
   void write();
@@ -145,6 +146,8 @@ class ArbiterSession {
   bool has_gone_back_ = false;
   bool is_stale_ = false;
   bool overrules_ = false;
+  // A write within this epoch was given up. Somebody may have seen it, so no other may follow.
+  bool has_given_up_write_ = false;
   Stage stage_ = Stage::kSettled;
   Record next_;  // unless it is settled
   std::optional<Time> wanted_since_;
