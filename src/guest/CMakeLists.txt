@@ -10,6 +10,18 @@ list(TRANSFORM names REPLACE "#define __NR_([a-z0-9_]+) ([0-9]+)" "case \\2: ret
 list(JOIN names ";\n" names)
 file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names};\n")
 
+# It goes into the runtime: see filesystem/short_cuts_file.h.
+add_library(abreast-short-cuts MODULE calls/exec/short_cuts.cc)
+target_include_directories(abreast-short-cuts PRIVATE ${PROJECT_SOURCE_DIR}/src)
+set_target_properties(abreast-short-cuts PROPERTIES
+  LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR} LINK_DEPENDS ${exports})
+target_compile_options(abreast-short-cuts PRIVATE -fno-sanitize=all -fvisibility=hidden -fno-exceptions)
+target_link_options(abreast-short-cuts PRIVATE -fno-sanitize=all -s
+  LINKER:--as-needed,--build-id=none,-z,initfirst,-z,now,-z,defs LINKER:--version-script=${exports})
+set(short_cuts ${CMAKE_CURRENT_BINARY_DIR}/libabreast-short-cuts.so)
+set_source_files_properties(filesystem/short_cuts_file.cc PROPERTIES
+  OBJECT_DEPENDS ${short_cuts} COMPILE_DEFINITIONS ABREAST_SHORT_CUTS="${short_cuts}")
+
 add_library(abreast-guest SHARED
   start.cc core/allowance.cc core/canary.cc core/chance.cc
   core/chunk_queue.cc core/clock.cc core/code_copies.cc core/cores.cc core/entropy.cc core/entry.S
@@ -48,6 +60,10 @@ add_library(abreast-guest SHARED
   succession/succession.cc
   calls/dispatch.cc calls/filesystem.cc calls/fork.cc calls/interposed.cc calls/memory.cc calls/process.cc
   calls/residence.cc calls/scheduling.cc calls/sockets.cc calls/time.cc)
+target_sources(abreast-guest PRIVATE
+  core/format.cc core/low_window.cc filesystem/short_cuts_file.cc
+  calls/exec/executable.cc calls/exec/execve.cc calls/exec/first_stack.cc calls/exec/loader.cc)
+add_dependencies(abreast-guest abreast-short-cuts)
 target_include_directories(abreast-guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 include(interface.cmake)
 target_sources(abreast-guest PRIVATE interface.cc)
@@ -73,4 +89,6 @@ target_link_options(abreast-guest PRIVATE
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   target_compile_options(abreast-guest PRIVATE "$<$<COMPILE_LANGUAGE:CXX>:-flto=auto;-fno-plt>")
   target_link_options(abreast-guest PRIVATE -flto=auto)
+  # These two define names that it can't see.
+  set_property(SOURCE core/format.cc filesystem/short_cuts_file.cc APPEND PROPERTY COMPILE_OPTIONS -fno-lto)
 endif()

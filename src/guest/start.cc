@@ -2,6 +2,7 @@
 #include <linux/capability.h>
 #include <sys/prctl.h>
 
+#include "guest/calls/exec/first_stack.h"
 #include "guest/calls/interposed.h"
 #include "guest/calls/memory.h"
 #include "guest/calls/time.h"
@@ -12,6 +13,7 @@
 #include "guest/core/identity.h"
 #include "guest/core/image.h"
 #include "guest/core/kernel.h"
+#include "guest/core/low_window.h"
 #include "guest/core/machine.h"
 #include "guest/core/processor.h"
 #include "guest/core/tracking.h"
@@ -71,6 +73,7 @@ void prepare_core() {
 
 void start_empty() {
   choose_canary();
+  low_window::start();
   tcp::only_stack().start();
   volumes::fill(succession::inherit);
   found_filesystem();
@@ -122,13 +125,14 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start(int, char**
   map_machine();
   machine().started_at_ns = real_time_ns();
   machine().answer_twin = backups_disk::give_answer;
-  give_way_to_wrappers();
+  start_short_cuts();
   move_into_image(make_fit_for_any_machine, environment);
   start_gauges();
   start_identity();
   take_fingerprint();
   chance::find_sites();
   window::start();
+  note_first_stack(environment);
   reserve_break();
   start_descriptors();
   start_file_mappings();

@@ -4,7 +4,7 @@ set(programs coherence_checks small_differences lock_checks process_checks sqlit
     signal_checks thread_checks threaded_server
     file_checks file_server library_checks page_writer racing_server register_checks sharing_server
     drawing_server scattering_server
-    sample_dialler sample_server posix_checks storing_server static_program patching_server waiting_checks
+    sample_dialler sample_server posix_checks storing_server patching_server waiting_checks
     network_checks inotify_checks mapping_server)
 foreach(program ${programs})
   add_executable(${program} ${program}.cc)
@@ -17,8 +17,28 @@ find_package(SQLite3 REQUIRED)
 target_link_libraries(sqlite_checks PRIVATE SQLite::SQLite3)
 target_link_libraries(mapping_server PRIVATE PkgConfig::SYSTEMD)
 target_link_libraries(storing_server PRIVATE PkgConfig::SYSTEMD)
-target_link_options(static_program PRIVATE -static)
 set_target_properties(library_checks PROPERTIES ENABLE_EXPORTS ON)
+
+# The four ways in which a program can be linked. Its copies share one compilation.
+add_library(exec_checks OBJECT exec_checks.cc)
+target_link_libraries(exec_checks PUBLIC base)
+target_compile_options(exec_checks PRIVATE -fno-sanitize=all)
+foreach(linking dynamic:-pie fixed:-no-pie static:-static static_pie:-static-pie)
+  string(REPLACE ":" ";" linking ${linking})
+  list(POP_FRONT linking name)
+  add_executable(exec_checks_${name})
+  target_link_libraries(exec_checks_${name} PRIVATE exec_checks)
+  target_link_options(exec_checks_${name} PRIVATE ${linking})
+  list(APPEND executed exec_checks_${name})
+endforeach()
+add_executable(static_server sample_server.cc)
+target_link_libraries(static_server PRIVATE base)
+target_compile_options(static_server PRIVATE -fno-sanitize=all)
+target_link_options(static_server PRIVATE -static)
+foreach(program ${executed} static_server)
+  target_link_options(${program} PRIVATE -fno-sanitize=all)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
 
 set(modules cloned_plugin lazy_plugin lsl_plugin namesake_plugin sealing_plugin shifted_clock stack_plugin
     untrapped_plugin untrapped_tableless_plugin wrapper_plugin)
@@ -41,6 +61,11 @@ abreast_test(guest_test SHARDS 6
           processor_test.cc servers_test.cc tcp_test.cc threads_test.cc twins_test.cc
           patching_test.cc real_clients_test.cc succession_test.cc volumes_test.cc
   USES digest guest_driver)
+
+abreast_test(exec_test SOURCES exec_test.cc USES guest_driver)
+if(TARGET exec_test)
+  add_dependencies(exec_test ${executed} static_server)
+endif()
 
 abreast_test(mappings_test SHARDS 2 SOURCES mappings_test.cc USES guest_driver)
 

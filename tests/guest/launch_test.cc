@@ -26,8 +26,10 @@ void expect_refusal(const GuestProcess::Options& options, const std::string& rea
 
 TEST(Launch, SaysWhatIsWrong) {
   expect_refusal(options_for({"absent"}), "No such file");
-  expect_refusal(options_for({"static_program"}), "statically linked");
   auto options = sample_options();
+  options.command = {"/etc/passwd"};
+  expect_refusal(options, "has no #! line, is not an x86-64 ELF file");
+  options = sample_options();
   options.user = "no-such-user";
   expect_refusal(options, "user no-such-user does not exist");
   options = sample_options();
@@ -35,7 +37,7 @@ TEST(Launch, SaysWhatIsWrong) {
   expect_refusal(options, "is not Abreast's guest runtime");
 }
 
-TEST(Launch, SaysHowToLinkAGoProgramWithLibc) {
+TEST(Launch, AGoProgramThatNamesALoaderButNoLibcCountsAsStatic) {
   const GuestFile etcd("etcd", Descriptor(open("/usr/bin/etcd", O_RDONLY | O_CLOEXEC)));
   Buffer bytes(etcd.bytes().begin(), etcd.bytes().end());
   auto* segments = reinterpret_cast<Elf64_Phdr*>(&bytes[etcd.header().e_phoff]);
@@ -44,8 +46,8 @@ TEST(Launch, SaysHowToLinkAGoProgramWithLibc) {
   }
   const Descriptor copy(memfd_create("etcd", MFD_CLOEXEC));
   ASSERT_EQ(write(copy.get(), bytes.data(), bytes.size()), std::ssize(bytes));
-  EXPECT_THAT([&] { open_program("/proc/self/fd/" + std::to_string(copy.get())); },
-              testing::ThrowsMessage<Error>(HasSubstr("CGO_ENABLED=1")));
+  EXPECT_EQ(kind_of_program("/proc/self/fd/" + std::to_string(copy.get())), ProgramKind::kStatic);
+  EXPECT_EQ(kind_of_program("/usr/bin/etcd"), ProgramKind::kDynamic);
 }
 
 TEST(Launch, FindsABareNameAndGivesOnlyTheConfiguredEnvironment) {

@@ -17,9 +17,9 @@ namespace fs = std::filesystem;
 constexpr long kMseal = 462;
 
 // The last word of each line that the command prints about the runtime.
-std::set<std::string> ask_about_runtime(const std::string& command,
-                                        const std::string& filter = "") {
-  std::string line = command + " '" + sample_options().runtime + "' " + filter;
+std::set<std::string> ask_about_runtime(const std::string& command, const std::string& filter = "",
+                                        const std::string& file = sample_options().runtime) {
+  std::string line = command + " '" + file + "' " + filter;
   std::unique_ptr<FILE, int (*)(FILE*)> output(popen(line.c_str(), "r"), pclose);
   std::set<std::string> words;
   for (std::array<char, 512> text{}; fgets(text.data(), text.size(), output.get()) != nullptr;) {
@@ -62,6 +62,16 @@ TEST(Libraries, TheRuntimeBringsNoNamesButLibcsIntoTheProcess) {
   // Names that begin so are reserved for the compiler.
   EXPECT_THAT(ask_about_runtime("nm -D --undefined-only"),
               testing::Each(testing::ContainsRegex("@GLIBC_|^_[_A-Z]")));
+}
+
+TEST(Libraries, AnExecutedProgramHasEveryShortCutAndTheRuntimeFormatsWithoutLibc) {
+  auto names = ask_about_runtime("nm -D --defined-only");
+  names.erase("abreast_guest_start");
+  names.insert("_dl_find_object");
+  EXPECT_EQ(ask_about_runtime("nm -D --defined-only", "",
+                              BUILD_FOLDER "/src/guest/libabreast-short-cuts.so"),
+            names);
+  EXPECT_THAT(ask_about_runtime("nm -D --undefined-only", "| grep snprintf"), testing::IsEmpty());
 }
 
 // The name of one of library_checks' checks.

@@ -99,8 +99,8 @@ class Doctor(SystemTest):
         self.assertEqual(advice["outbound"], 'Add "198.19.0.1:8583" to outbound.allow.')
 
     def test_programs_that_are_no_guests(self):
-        report, obstacles = self.examine("--", built("tests/static_program"))
-        self.assertIn("statically linked", obstacles["program"])
+        report, obstacles = self.examine("--", "/etc/passwd")
+        self.assertIn("is not an x86-64 ELF file", obstacles["program"])
         self.assertTrue(report["machine"]["ok"])
         self.assertIn("listening", self.examine("--seconds", "1", "--", "sleep", "100")[1])
         report, obstacles = self.examine("--", "mkfifo", "/tmp/made-by-a-guest")

@@ -2,6 +2,7 @@
 
 #include "cli/doctor/checks.h"
 #include "cli/doctor/trial.h"
+#include "io/launch/program.h"
 
 namespace abreast::doctor {
 namespace {
@@ -23,6 +24,16 @@ std::string_view usual_request(const Plan& plan) {
   const std::string program = std::filesystem::path(plan.guest.command.front()).filename();
   const bool is_redis = program.starts_with("redis-") || program.starts_with("valkey-");
   return is_redis && plan.client.empty() ? "SET abreast-doctor 1\r\n" : "";
+}
+
+Finding judge_program(const Plan& plan) {
+  const launch::ProgramKind kind = launch::kind_of_program(plan.guest.command.front());
+  if (kind == launch::ProgramKind::kScript)
+    return {"program", Grade::kGood, "It is a script, whose interpreter the guest executes."};
+  if (kind == launch::ProgramKind::kDynamic)
+    return {"program", Grade::kGood, "It is a dynamically linked x86-64 program."};
+  return {"program", Grade::kGood, "It is a statically linked x86-64 program.",
+          "Each of its system calls is trapped. A build that calls libc.so would be faster."};
 }
 
 // What keeps the server from running, if anything does.
@@ -176,8 +187,7 @@ void run_server(Trial& trial, const Plan& plan, Findings& findings) {
 void check_server(const Plan& plan, Report& report) {
   try {
     Trial trial(plan.guest, plan.patience);
-    report.server.push_back(
-        {"program", Grade::kGood, "It is a dynamically linked x86-64 program."});
+    report.server.push_back(judge_program(plan));
     run_server(trial, plan, report.server);
     launch::Remarks remarks = trial.process().remarks();
     for (const std::string& advice : remarks.advice) {
@@ -199,8 +209,8 @@ void check_server(const Plan& plan, Report& report) {
     report.server_output = trial.end_of_output();
   } catch (const Error& error) {
     report.server.push_back({"program", Grade::kObstacle, error.what(),
-                             "A guest is a dynamically linked program that its user may run. For a "
-                             "script, name the interpreter."});
+                             "A guest is an x86-64 program, or a script with a #! line, that its "
+                             "user may run."});
   }
 }
 

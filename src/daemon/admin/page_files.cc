@@ -1,11 +1,6 @@
 #include "daemon/admin/page_files.h"
 
-// Has the assembler take in a file, as the text `name`.
-#define ABREAST_EMBED(name, file)                                                              \
-  asm(".pushsection .rodata\n.global " #name "\n.hidden " #name "\n" #name ": .incbin \"" file \
-      "\"\n.byte 0\n.popsection");                                                             \
-  extern "C" __attribute__((visibility("hidden")))                                             \
-  const char name[]  // NOLINT(bugprone-macro-parentheses)
+#include "base/embed.h"
 
 ABREAST_EMBED(kPageHtml, ABREAST_PAGE "/index.html");
 ABREAST_EMBED(kPageStyle, ABREAST_PAGE "/page.css");

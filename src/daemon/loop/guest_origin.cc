@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "daemon/loop/file_courier.h"
+#include "io/launch/starter.h"
 
 namespace abreast::daemon {
 namespace {
@@ -60,7 +61,7 @@ void GuestOrigin::start(std::optional<launch::GuestProcess>& guest,
   updates_ = std::make_shared<launch::UpdateWatch>();
   for (size_t index = 0; index < files.size(); ++index) {
     const launch::GuestFile& file = files[index];
-    if (!file.is_elf()) continue;
+    if (!file.is_elf() || launch::is_starter(file)) continue;
     // Where the program really is decides what $ORIGIN means.
     updates_->add(path_on_disk(files, index, options), file.digest(),
                   index == launch::kProgramFile ? file.path() : "");

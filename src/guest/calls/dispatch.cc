@@ -1,7 +1,9 @@
 // Every system call that the server makes comes here, unless interposed.cc took a short cut.
 #include "guest/calls/call.h"
+#include "guest/calls/exec/execve.h"
 #include "guest/calls/filesystem.h"
 #include "guest/calls/fork.h"
+#include "guest/calls/interposed.h"
 #include "guest/calls/local.h"
 #include "guest/calls/memory.h"
 #include "guest/calls/process.h"
@@ -49,8 +51,6 @@ long refuse_call(long number) {
     case SYS_rseq:
       return -ENOSYS;
     case SYS_vfork:
-    case SYS_execve:
-    case SYS_execveat:
       return refuse_process(name_of(number));
     // Linux says this of files that can't be spliced, and only then does Go read and write instead.
     case SYS_splice:
@@ -60,7 +60,7 @@ long refuse_call(long number) {
   }
 }
 
-long dispatch(const Frame& frame) {
+long dispatch(Frame& frame) {
   const auto& at = frame.registers;
   long number = at[REG_RAX];
   const long arguments[] = {at[REG_RDI], at[REG_RSI], at[REG_RDX],
@@ -134,7 +134,6 @@ long dispatch(const Frame& frame) {
     ABREAST_SERVE(rt_sigsuspend);
     ABREAST_SERVE(rt_sigtimedwait);
     ABREAST_SERVE(kill);
-    ABREAST_SERVE(tgkill);
     ABREAST_SERVE(tkill);
     ABREAST_SERVE(rt_sigqueueinfo);
     ABREAST_SERVE(rt_tgsigqueueinfo);
@@ -158,6 +157,7 @@ long dispatch(const Frame& frame) {
     ABREAST_SERVE(getrusage);
     ABREAST_SERVE(times);
     ABREAST_SERVE(prctl);
+    ABREAST_SERVE(arch_prctl);
     ABREAST_SERVE(getresuid);
     ABREAST_SERVE(getresgid);
     ABREAST_SERVE(getgroups);
@@ -192,6 +192,20 @@ long dispatch(const Frame& frame) {
     ABREAST_SERVE(getpeername);
     ABREAST_SERVE(setsockopt);
     ABREAST_SERVE(getsockopt);
+
+    case SYS_execve:
+      return sys_execveat(frame, AT_FDCWD, reinterpret_cast<const char*>(arguments[0]),
+                          reinterpret_cast<char**>(arguments[1]),
+                          reinterpret_cast<char**>(arguments[2]), 0);
+    case SYS_execveat:
+      return sys_execveat(frame, arguments[0], reinterpret_cast<const char*>(arguments[1]),
+                          reinterpret_cast<char**>(arguments[2]),
+                          reinterpret_cast<char**>(arguments[3]), arguments[4]);
+    case kIntroducingCall:
+      return call(take_introduction, arguments);
+    case SYS_tgkill:
+      if (long failure = check_cancelling(arguments[2])) return failure;
+      return call(sys_tgkill, arguments);
 
     case SYS_ioctl:
       return call(serve_ioctl, arguments);

@@ -1,14 +1,12 @@
 #include "guest/calls/interposed.h"
 
-#include <dlfcn.h>
-#include <pthread.h>
-#include <sys/auxv.h>
-
 #include "guest/calls/local.h"
 #include "guest/calls/time.h"
+#include "guest/core/address_space.h"
 #include "guest/core/entropy.h"
 #include "guest/core/kernel.h"
 #include "guest/core/process.h"
+#include "guest/core/processor.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/epoll.h"
 #include "guest/files/poll.h"
@@ -16,47 +14,45 @@
 #include "guest/files/transfer.h"
 #include "guest/signals/delivery.h"
 
-extern "C" [[noreturn]] void __chk_fail();
-
 namespace abreast::guest {
 namespace {
 
+dl_find_object own_object;
+
+const Libc& libc() {
+  const Libc* executed = this_address_space().executed.libc;
+  return executed != nullptr ? *executed : kOwnLibc;
+}
+
 long with_errno(long result) {
   if (result >= 0) return result;
-  errno = static_cast<int>(-result);
+  *libc().find_errno() = static_cast<int>(-result);
   return -1;
 }
 
-long as_result(long with_errno) { return with_errno >= 0 ? with_errno : -errno; }
+long as_result(long with_errno) { return with_errno >= 0 ? with_errno : -*libc().find_errno(); }
 
 // For calls at which a thread can be cancelled. libc's own allow it in the same way.
 template <typename Call>
 long serve_or_cancel(Call call) {
   int type = PTHREAD_CANCEL_ASYNCHRONOUS;
-  if (this_process().threads->count > 1) pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &type);
+  if (this_process().threads->count > 1) libc().set_cancel_type(PTHREAD_CANCEL_ASYNCHRONOUS, &type);
   long result = serve(call);
-  if (type != PTHREAD_CANCEL_ASYNCHRONOUS) pthread_setcanceltype(type, nullptr);
+  if (type != PTHREAD_CANCEL_ASYNCHRONOUS) libc().set_cancel_type(type, nullptr);
   return result;
 }
 
 // The same, for one that the calling core may be able to serve. That never waits.
 template <typename LocalCall, typename Call>
 long serve_here_or_cancel(LocalCall local_call, Call call) {
-  if (machine().core != 0) pthread_testcancel();
+  if (machine().core != 0) libc().test_cancel();
   return local::serve_or(local_call, [&] { return serve_or_cancel(call); });
 }
 
 // For _FORTIFY_SOURCE.
 size_t within(size_t count, size_t capacity) {
-  if (count > capacity) __chk_fail();
+  if (count > capacity) libc().fail_check();
   return count;
-}
-
-using Function = long(long, long, long, long, long, long);
-
-template <typename Typed>
-Function* as_function(Typed* function) {
-  return reinterpret_cast<Function*>(reinterpret_cast<void*>(function));
 }
 
 long serve_fcntl(int fd, int command, long argument) {
@@ -66,38 +62,26 @@ long serve_fcntl(int fd, int command, long argument) {
 
 }  // namespace
 
-struct Route {
-  const char* name;
-  Function* wrapper = nullptr;  // a library's
-};
-
-// The linker marks the ends of the section.
-extern "C" [[gnu::visibility("hidden")]] Route __start_abreast_routes[], __stop_abreast_routes[];
-
-void give_way_to_wrappers() {
-  auto object_of = [](void* address) {
-    dl_find_object found{};
-    return _dl_find_object(address, &found) == 0 ? found.dlfo_map_start : nullptr;
-  };
-  const void* libc = object_of(dlsym(RTLD_NEXT, "gnu_get_libc_version"));
-  const void* vdso = reinterpret_cast<void*>(getauxval(AT_SYSINFO_EHDR));
-  for (Route& route : std::span(__start_abreast_routes, __stop_abreast_routes)) {
-    void* next = dlsym(RTLD_NEXT, route.name);
-    if (object_of(next) != libc && object_of(next) != vdso) route.wrapper = as_function(next);
-  }
+void start_short_cuts() {
+  find_wrappers();
+  _dl_find_object(&own_object, &own_object);
 }
 
-// The label gives the function libc's name without clashing with libc's declaration of it. It takes
-// every register that could hold an argument, since the server's namesake may have other
-// parameters.
-#define ABREAST_DEFINE(name, parameters, result)                                        \
-  long own_##name parameters { return with_errno(result); }                             \
-  [[gnu::used, gnu::section("abreast_routes")]] Route route_of_##name{#name};           \
-  ABREAST_EXPORT long interposed_##name(long, long, long, long, long, long) asm(#name); \
-  long interposed_##name(long a, long b, long c, long d, long e, long f) {              \
-    Function* wrapper = route_of_##name.wrapper;                                        \
-    return (wrapper != nullptr ? wrapper : as_function(own_##name))(a, b, c, d, e, f);  \
+long take_introduction(const Introduction* given) {
+  const Introduction introduction = *given;
+  for (Route& route : introduction.routes) {
+    const auto own = std::ranges::find(own_routes(), std::string_view(route.name), &Route::name);
+    if (own == own_routes().end()) return -EINVAL;
+    route.own = own->own;
   }
+  *introduction.of_runtime = own_object;
+  this_address_space().executed.libc = introduction.libc;
+  return enlarge_executed_loaders_save_area(reinterpret_cast<uintptr_t>(introduction.features));
+}
+
+#define ABREAST_DEFINE(name, parameters, result)            \
+  long own_##name parameters { return with_errno(result); } \
+  ABREAST_ROUTE(name, own_##name, reinterpret_cast<void (*)()>(own_##name))
 #define ABREAST_INTERPOSE(name, parameters, result) \
   ABREAST_DEFINE(name, parameters, serve([&] { return result; }))
 #define ABREAST_INTERPOSE_WAIT(name, parameters, result) \

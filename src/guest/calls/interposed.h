@@ -2,10 +2,13 @@
 // microsecond; these cost nanoseconds.
 #pragma once
 
+#include "guest/calls/routes.h"
+
 namespace abreast::guest {
 
-// The runtime is preloaded ahead of the server's libraries, but stands in only for libc. So where a
-// library that comes before libc has a function of such a name, this sends the calls on to that.
-void give_way_to_wrappers();
+// For the first program, before it runs.
+void start_short_cuts();
+// For an executed one. This is kIntroducingCall.
+long take_introduction(const Introduction* given);
 
 }  // namespace abreast::guest

@@ -431,4 +431,20 @@ long sys_brk(uintptr_t address) {
   return space().program_break;
 }
 
+long empty_address_space() {
+  sys_brk(space().break_start);
+  if (long failure = set_protection(space().break_start, kMaxBreakBytes, kReadWrite))
+    return failure;
+  for (uintptr_t at = space().break_start + kMaxBreakBytes; at < space().untouched;) {
+    Stretch kept(space().untouched, space().untouched);
+    if (const auto gap = space().gaps.upper_bound(at); gap != space().gaps.end())
+      kept = {gap->begin, gap->end};
+    if (const Mapping* left = find_unclaimed_mapping_in(at, kept.lower()))
+      kept = {left->begin, left->end};
+    if (long failure = kept.lower() > at ? sys_munmap(at, kept.lower() - at) : 0) return failure;
+    at = kept.upper();
+  }
+  return 0;
+}
+
 }  // namespace abreast::guest

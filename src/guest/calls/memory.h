@@ -17,4 +17,7 @@ void reserve_break();
 long sys_madvise(uintptr_t address, size_t bytes, int advice);
 long sys_brk(uintptr_t address);
 
+// For execve. What the last build has left, and nobody has claimed, stays for the next program.
+[[nodiscard]] long empty_address_space();
+
 }  // namespace abreast::guest

@@ -111,6 +111,8 @@ long sys_prctl(int operation, unsigned long argument) {
       return argument == 1 ? 0 : -EINVAL;
     case PR_GET_NO_NEW_PRIVS:
       return 1;
+    case PR_SET_VMA:  // as on a kernel that keeps no names of mappings
+      return -EINVAL;
     default:
       return refuse("prctl", "the operation is not supported", EINVAL);
   }

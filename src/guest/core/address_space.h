@@ -3,6 +3,7 @@
 
 #include <boost/intrusive/set.hpp>
 
+#include "guest/core/executed_program.h"
 #include "guest/core/heap.h"
 #include "guest/core/immortal.h"
 #include "guest/core/protection.h"
@@ -40,6 +41,8 @@ struct AddressSpace {
   Stretches uncommitted;
   // Those with MAP_NORESERVE, by which the server says that it will touch only some of the pages.
   Stretches sparse;
+
+  ExecutedProgram executed;
 
   FileMappings* file_mappings = nullptr;  // filesystem/file_mappings.cc
   uint8_t* own_page_marks = nullptr;      // filesystem/own_pages.cc

@@ -11,6 +11,7 @@
 #include "guest/core/chance.h"
 #include "guest/core/code_copies.h"
 #include "guest/core/kernel.h"
+#include "guest/core/low_window.h"
 #include "guest/core/machine.h"
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
@@ -176,9 +177,21 @@ void pass_off_as_vdso(uintptr_t copy, char** environment) {
   entry->a_un.a_val = copy;
 }
 
+// Unless the first program is there.
+void map_low_window() {
+  constexpr size_t kBytes = low_window::kEnd - low_window::kBegin;
+  const long result = kernel(SYS_mmap, low_window::kBegin, kBytes, kReadWrite,
+                             MAP_SHARED | MAP_FIXED_NOREPLACE, kImageFd, 0);
+  if (result == -EEXIST) return;
+  keep_pages_small(or_die(result, "map the low window"), kBytes);
+  add_region(low_window::kBegin, kBytes);
+}
+
 // Runs on the machine's stack, so that nothing changes between a copy and its mapping.
 void move_everything() {
-  for (std::string_view map = read_memory_map(); !map.empty();) {
+  std::string_view map = read_memory_map();
+  map_low_window();
+  while (!map.empty()) {
     size_t line_bytes = map.find('\n');
     move_if_state({map.data(), line_bytes});
     map.remove_prefix(line_bytes + 1);
@@ -201,6 +214,7 @@ bool is_vdso(const dl_phdr_info& object) {
 
 long protect_loaded_memory(uintptr_t address, size_t bytes, int protection) {
   if (bytes == 0) return 0;
+  if (low_window::is_taken(address, bytes)) return set_protection(address, bytes, protection);
   const uintptr_t end = address + bytes;
   const std::span all(loaded.data(), loaded_count);
   const auto first = std::ranges::upper_bound(all, address, {}, &Loaded::end);

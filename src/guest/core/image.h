@@ -20,6 +20,7 @@ void adopt_image();
 
 // mprotect() for what was mapped before the server began: its first stack, its program and its
 // libraries. Their code and constants are not in the image, so a change to those is refused.
+// Also for the low window.
 [[nodiscard]] long protect_loaded_memory(uintptr_t address, size_t bytes, int protection);
 
 // Whether the stretch is code that the server started with, which is not in the image and can never

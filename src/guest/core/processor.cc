@@ -7,6 +7,8 @@
 #include "guest/core/image.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
+#include "guest/core/refusals.h"
+#include "guest/core/window.h"
 
 // Of <sys/platform/x86.h>, which doesn't compile as C++.
 extern "C" const void* __x86_get_cpuid_feature_leaf(unsigned leaf);
@@ -128,24 +130,43 @@ bool resolves_by_processor(const dl_phdr_info& object, std::span<const Elf64_Phd
          });
 }
 
-}  // namespace
+constexpr size_t kSearchedWords = 64;
 
 // glibc offers no way to set it. It lies soon after the features that glibc does show, and just
 // before the size that it would have without XSAVEC, by which it is known.
-void enlarge_loaders_save_area(uintptr_t begin, uintptr_t end) {
+bool enlarge_save_area(uintptr_t features) {
   constexpr uint64_t kEnoughBytes = 3072;  // with AVX-512, in any maker's layout
   constexpr uint64_t kAlignment = 64;
-  constexpr size_t kSearchedWords = 64;
-  const auto features = reinterpret_cast<uintptr_t>(__x86_get_cpuid_feature_leaf(0));
-  if (features < begin || features >= end) return;
   const uint32_t state_bytes = ask_processor(kVectorStateLeaf, 0)[1];
   std::span words(reinterpret_cast<uint64_t*>(features & -alignof(uint64_t)), kSearchedWords);
   auto found = std::ranges::adjacent_find(words, [&](uint64_t size, uint32_t full_size) {
     return size != 0 && size <= full_size && (size | full_size) % kAlignment == 0 &&
            full_size - state_bytes < 4 * kAlignment;
   });
-  if (found == words.end()) die("The server's C library is not a glibc that the runtime knows.");
+  if (found == words.end()) return false;
   *found = std::max(*found, kEnoughBytes);
+  return true;
+}
+
+}  // namespace
+
+void enlarge_loaders_save_area(uintptr_t begin, uintptr_t end) {
+  const auto features = reinterpret_cast<uintptr_t>(__x86_get_cpuid_feature_leaf(0));
+  if (features >= begin && features < end && !enlarge_save_area(features))
+    die("The server's C library is not a glibc that the runtime knows.");
+}
+
+long enlarge_executed_loaders_save_area(uintptr_t features) {
+  const uintptr_t begin = features / kPageBytes * kPageBytes;
+  const size_t bytes = window::whole_pages(features - begin + kSearchedWords * sizeof(uint64_t));
+  if (window::is_taken(begin, bytes)) {
+    const LiftedProtection lifted(begin, bytes);
+    if (enlarge_save_area(features)) return 0;
+  }
+  return refuse("execve",
+                "the program's C library is not a glibc that the runtime knows, so it may crash on "
+                "a machine with wider registers",
+                EINVAL);
 }
 
 // To allow it, as it is already, fails where it can't be forbidden.

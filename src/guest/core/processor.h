@@ -14,6 +14,8 @@ namespace abreast::guest {
 // The loader saves the vector registers while it binds a function, in as much of the stack as the
 // first machine's need. If [begin, end) holds that size, this makes it enough for any machine.
 void enlarge_loaders_save_area(uintptr_t begin, uintptr_t end);
+// The same for an executed program's loader. `features` is what its libc gives for the first leaf.
+[[nodiscard]] long enlarge_executed_loaders_save_area(uintptr_t features);
 
 // Call before mask_processor().
 bool can_trap_cpuid();

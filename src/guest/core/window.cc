@@ -11,6 +11,7 @@
 #include "guest/core/heap.h"
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
+#include "guest/core/low_window.h"
 #include "guest/core/machine.h"
 #include "guest/core/protection.h"
 #include "guest/core/scavenger.h"
@@ -242,16 +243,23 @@ size_t give_back(uintptr_t address, size_t bytes) {
   return freed;
 }
 
-size_t zero(uintptr_t address, size_t bytes) {
+size_t zero_existing(uintptr_t address, size_t bytes) {
   const uintptr_t end = address + bytes;
-  const uintptr_t first = next_existing(address, end);
   size_t existing = 0;
-  for (uintptr_t page = first; page < end; page = next_existing(page + kPageBytes, end)) {
+  for (uintptr_t page = address; (page = next_existing(page, end)) < end; page += kPageBytes) {
     std::span words(reinterpret_cast<uint64_t*>(page), kPageBytes / sizeof(uint64_t));
     if (std::ranges::any_of(words, std::identity())) std::ranges::fill(words, 0);
     existing += kPageBytes;
   }
-  if (first < end) scavenger::add(first, end - first);
+  return existing;
+}
+
+size_t zero(uintptr_t address, size_t bytes) {
+  const uintptr_t end = address + bytes;
+  const uintptr_t first = next_existing(address, end);
+  if (first == end) return 0;
+  const size_t existing = zero_existing(first, end - first);
+  scavenger::add(first, end - first);
   return existing;
 }
 
@@ -266,7 +274,10 @@ size_t copy(uintptr_t from, uintptr_t to, size_t bytes) {
   return existing;
 }
 
-uint64_t offset_of(uintptr_t address) { return address - kWindowAddress + region.image_offset; }
+uint64_t offset_of(uintptr_t address) {
+  if (address < low_window::kEnd) return address - low_window::kBegin;  // it is the first region
+  return address - kWindowAddress + region.image_offset;
+}
 
 uintptr_t next_existing(uintptr_t address, uintptr_t end) {
   if (address >= end) return end;

@@ -70,7 +70,10 @@ size_t give_back(uintptr_t address, size_t bytes);
 size_t zero(uintptr_t address, size_t bytes);
 size_t copy(uintptr_t from, uintptr_t to, size_t bytes);
 
-uint64_t offset_of(uintptr_t address);  // in the image
+// Like zero(), also for the low window, but the pages are not handed to the scavenger.
+size_t zero_existing(uintptr_t address, size_t bytes);
+
+uint64_t offset_of(uintptr_t address);  // in the image, of either window
 
 // Which pages exist is this machine's own affair: it is not the same in twins.
 // The first that does from `address` on, or `end`.

@@ -27,7 +27,7 @@ constexpr int kWordBits = 64;
 struct DescriptorTable {
   std::array<File*, kMaxDescriptors> files;
   std::array<uint64_t, kMaxDescriptors / kWordBits> open_bits;
-  std::bitset<kMaxDescriptors> close_on_exec;  // only remembered: there is no exec
+  std::bitset<kMaxDescriptors> close_on_exec;
 };
 
 namespace {
@@ -232,6 +232,7 @@ long sys_ioctl(int fd, unsigned request, int* argument) {
     case FIONCLEX:
       return sys_fcntl(fd, F_SETFD, request == FIOCLEX ? FD_CLOEXEC : 0);
     case TCGETS:
+    case TIOCGPGRP:
     case TIOCGWINSZ:
       return -ENOTTY;
     default:

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "guest/core/address_space.h"
 #include "guest/core/clock.h"
 #include "guest/core/cores.h"
 #include "guest/core/entropy.h"
@@ -139,6 +140,13 @@ void open_standard_streams() {
 
 std::optional<long> make_up_report(std::string_view path, Node& report) {
   if (path == "/proc/self/limits") return report_limits(report);
+  // The real ones are the first program's.
+  const ExecutedProgram& program = this_address_space().executed;
+  for (const auto& [name, bytes] : {std::pair{"/proc/self/cmdline", program.arguments},
+                                    {"/proc/self/environ", program.environment},
+                                    {"/proc/self/auxv", program.auxiliary_vector}}) {
+    if (program.exists() && path == name) return std::min(report.write(bytes, 0), 0L);
+  }
   // What is really resident is not the same in twins. So all that could be counts, up to the limit.
   const Gauge& mapped = gauge(Limit::kMemory);
   size_t pages = mapped.used / kPageBytes;

@@ -374,6 +374,14 @@ const Mapping* find_unclaimed_mapping(Node& file, int64_t offset, size_t bytes) 
   return find_mapping(file, offset, bytes, /*is_unclaimed=*/true);
 }
 
+const Mapping* find_unclaimed_mapping_in(uintptr_t begin, uintptr_t end) {
+  for (auto each = by_address().upper_bound(begin);
+       each != by_address().end() && each->begin < end; ++each) {
+    if (each->is_unclaimed) return &*each;
+  }
+  return nullptr;
+}
+
 const Mapping* claim_mapping(Node& file, int64_t offset, size_t bytes) {
   Mapping* found = find_mapping(file, offset, bytes, /*is_unclaimed=*/true);
   if (found != nullptr) claim(*found);

@@ -54,6 +54,8 @@ bool unmap_named_files_left_unclaimed();
 // One that was adopted and has some of those bytes, or null. After the second it is the server's.
 const Mapping* find_unclaimed_mapping(Node& file, int64_t offset, size_t bytes);
 const Mapping* claim_mapping(Node& file, int64_t offset, size_t bytes);
+// The lowest one among those addresses, or null.
+const Mapping* find_unclaimed_mapping_in(uintptr_t begin, uintptr_t end);
 // Whether the server has a mapping of its own of any of those bytes.
 bool has_claimed_mapping(Node& file, int64_t offset, size_t bytes);
 // What they hold of [from, to) is lost.

@@ -21,6 +21,7 @@
 #include "guest/filesystem/log.h"
 #include "guest/filesystem/name_files.h"
 #include "guest/filesystem/regular_file.h"
+#include "guest/filesystem/short_cuts_file.h"
 #include "guest/filesystem/stored_file.h"
 #include "guest/filesystem/volumes.h"
 #include "guest/threads/turns.h"
@@ -128,6 +129,7 @@ void found_filesystem() {
 long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
   if ((flags & O_PATH) != 0) flags &= O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
   if (std::optional<long> amended = open_name_file(path, flags)) return *amended;
+  if (std::optional<long> own = open_short_cuts_file(path, flags)) return *own;
   bool exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
   Place place;
   if ((flags & O_CREAT) != 0 && path != nullptr && std::string_view(path).ends_with('/')) {
@@ -179,6 +181,7 @@ long sys_openat(int folder_fd, const char* path, int flags, mode_t mode) {
     return open_standard_stream(*fd, place, flags);
   if (place.holder == Place::kDevice) return install(open_device(place.path.view()), flags);
   if (S_ISREG(place.status.st_mode)) return open_regular(place, flags, 0);
+  if (place.path.view() == "/dev/tty") return -ENXIO;  // as for any process without a terminal
   return refuse("open", "a device or a named pipe can't be checkpointed", EPERM);
 }
 

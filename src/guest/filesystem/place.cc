@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "guest/core/address_space.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
 #include "guest/core/process.h"
@@ -99,11 +100,25 @@ long check_claim(const Place& place) {
   return claims::is_contested(path) ? refuse_contested(folder_of(path)) : 0;
 }
 
+bool is_program_at_its_path() {
+  const char* path = this_process().programs_path.data();
+  const Node* node = tree::find(path);
+  if (node != nullptr && !node->is_on_disk())
+    return node->number() == this_address_space().executed.file_number;
+  return first_page_of(path) == this_process().programs_start;
+}
+
+// The real link leads to the first program.
+long follow_executed_programs_link(Place& place) {
+  place.path.cut_to(0);
+  if (is_program_at_its_path() && place.path.append(this_process().programs_path.data())) return 0;
+  return refuse("open", "/proc/self/exe leads to an executed program only by its path", ENOENT);
+}
+
 // With Linux's mark once it has been replaced, so that the link never leads to another program.
 long read_programs_link(char* text, size_t room) {
   const size_t length = std::string_view(this_process().programs_path.data()).copy(text, room);
-  if (first_page_of(this_process().programs_path.data()) == this_process().programs_start)
-    return length;
+  if (is_program_at_its_path()) return length;
   return length + std::string_view(" (deleted)").copy(text + length, room - length);
 }
 
@@ -122,6 +137,9 @@ long step(Place& place, std::string_view name, bool keep_link) {
     if (long failure =
             name == "cwd" ? tree::path_of(*this_process().working_folder, place.path) : 0)
       return failure;
+  } else if (place.path.view() == "/proc/self" && !keep_link && name == "exe" &&
+             this_address_space().executed.exists()) {
+    if (long failure = follow_executed_programs_link(place)) return failure;
   } else if (name != ".") {
     if (place.path.view() == "/proc" && is_own_folder_in_proc(name)) {
       name = "self";
@@ -216,6 +234,20 @@ void note_programs_path() {
   kernel(SYS_readlink, "/proc/self/exe", this_process().programs_path.data(),
          this_process().programs_path.size() - 1);
   this_process().programs_start = first_page_of(this_process().programs_path.data());
+}
+
+void note_executed_file(Node& file) {
+  Path path;
+  const bool has_path =
+      file.is_on_disk()
+          ? path.append(file.origin().path().view())
+          : !file.names.empty() && tree::path_of(file.names.front().folder, path) == 0 &&
+                path.append("/") && path.append(file.names.front().name.view());
+  const std::string_view text = has_path ? path.view() : "/memfd:";
+  auto& kept = this_process().programs_path;
+  kept[text.copy(kept.data(), text.size())] = 0;
+  this_process().programs_start = file.is_on_disk() ? first_page_of(kept.data()) : Digest{};
+  if (!file.is_on_disk()) this_address_space().executed.file_number = file.number();
 }
 
 long read_link(const Place& place, MutableBytes target) {

@@ -44,5 +44,7 @@ Node& working_folder();
 void set_working_folder(HeldNode folder);
 // Call at the start. A twin may have been started from a copy, which its /proc/self/exe would name.
 void note_programs_path();
+// From now on /proc/self/exe names this one.
+void note_executed_file(Node& file);
 
 }  // namespace abreast::guest

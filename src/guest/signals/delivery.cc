@@ -112,6 +112,11 @@ void handle_fault(Frame& frame) {
 // Gives up the turn if that is wanted. Returns the signal to be handled next, or 0.
 int next_signal() {
   if (machine().watchdog.wants_turn) preempt_running_thread();
+  if (const Thread* survivor = this_process().threads->survivor;
+      survivor != nullptr && survivor != running_thread) {
+    set_blocked_signals(UINT64_MAX);  // or the process's signals could end with the thread
+    run_on_stack(running_thread->call_stack_top(), [] { sys_exit(0); });
+  }
   ThreadSignals& signals = running_thread->signals;
   if (signals.due() == 0) {
     signals.blocked = std::exchange(signals.blocked_after_call, {}).value_or(signals.blocked);
@@ -157,6 +162,23 @@ Frame* leave_frame(Frame& frame, long result) {
   }
   leave_runtime(&frame);
   return &frame;
+}
+
+bool end_other_threads() {
+  ProcessThreads& threads = *this_process().threads;
+  if (threads.survivor != nullptr) return false;
+  threads.survivor = running_thread;
+  // On several cores, one may start another before it is interrupted.
+  while (threads.count > 1) {
+    threads.all.visit_while([](Thread& thread) {
+      if (&thread != running_thread)
+        send_signal({.si_signo = SIGKILL, .si_code = SI_KERNEL}, &thread);
+      return true;
+    });
+    spend(Effort::kFruitless);
+  }
+  threads.survivor = nullptr;
+  return true;
 }
 
 uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer) {

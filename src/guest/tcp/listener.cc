@@ -11,6 +11,7 @@ namespace abreast::guest::tcp {
 
 long open_socket(int family, int type, int protocol) {
   bool internet = family == AF_INET || family == AF_INET6;
+  if (internet && protocol == IPPROTO_MPTCP) return -EPROTONOSUPPORT;  // Go then tries TCP
   if (!internet || (type & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) != SOCK_STREAM ||
       (protocol != 0 && protocol != IPPROTO_TCP)) {
     return refuse("socket",

@@ -98,6 +98,7 @@ struct Thread final : Timer, heap::Allocated {
 struct ProcessThreads {
   List<Thread, &Thread::process_link> all;  // oldest first
   size_t count = 0;
+  Thread* survivor = nullptr;  // see end_other_threads()
 };
 
 // On core 0, and so in the runtime.

@@ -41,20 +41,6 @@ Descriptor duplicate(const Descriptor& file) {
   return Descriptor(or_throw(fcntl(file.get(), F_DUPFD_CLOEXEC, kLeastCopysFd), kCopying));
 }
 
-// The guest's user could not reach the store, and may not execute what is there.
-Descriptor in_memory(const std::string& path, Bytes bytes) {
-  const std::string name = std::filesystem::path(path).filename().string().substr(0, 100);
-  constexpr unsigned kFlags = MFD_CLOEXEC | MFD_ALLOW_SEALING;
-  int fd = memfd_create(name.c_str(), kFlags | kMayBeExecuted);
-  if (fd < 0 && errno == EINVAL) fd = memfd_create(name.c_str(), kFlags);
-  const Descriptor memory(or_throw(fd, kCopying));
-  while (!bytes.empty())
-    bytes = bytes.subspan(or_throw(write(fd, bytes.data(), bytes.size()), kCopying));
-  or_throw(fcntl(fd, F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE | F_SEAL_SEAL),
-           kCopying);
-  return duplicate(open_to_read(path_of(memory)));
-}
-
 Elf64_Phdr loaders_name_in(const GuestFile& program) {
   const std::optional<Elf64_Phdr> segment = program.interpreter_segment();
   if (!segment) throw Error("The guest's program " + program.path() + " names no loader.");
@@ -70,6 +56,20 @@ void answer(const Tracee& child, Tracee::Registers call, long result) {
 }
 
 }  // namespace
+
+// The guest's user could not reach the store, and may not execute what is there.
+Descriptor in_memory(const std::string& path, Bytes bytes) {
+  const std::string name = std::filesystem::path(path).filename().string().substr(0, 100);
+  constexpr unsigned kFlags = MFD_CLOEXEC | MFD_ALLOW_SEALING;
+  int fd = memfd_create(name.c_str(), kFlags | kMayBeExecuted);
+  if (fd < 0 && errno == EINVAL) fd = memfd_create(name.c_str(), kFlags);
+  const Descriptor memory(or_throw(fd, kCopying));
+  while (!bytes.empty())
+    bytes = bytes.subspan(or_throw(write(fd, bytes.data(), bytes.size()), kCopying));
+  or_throw(fcntl(fd, F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE | F_SEAL_SEAL),
+           kCopying);
+  return duplicate(open_to_read(path_of(memory)));
+}
 
 Loading::Loading(const Descriptor& program)
     : is_of_copies_(false), program_(duplicate(program)), mapped_from_(kLibrariesEnd) {

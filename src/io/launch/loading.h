@@ -14,6 +14,9 @@
 
 namespace abreast::launch {
 
+// A sealed file that a guest can execute or load, named after `path`. Throws Error.
+Descriptor in_memory(const std::string& path, Bytes bytes);
+
 class Loading {
  public:
   // Of the disk's files. Throws Error if the program or its loader can't be read.

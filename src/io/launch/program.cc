@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "io/launch/runtime_interface.h"
+#include "io/launch/starter.h"
 
 namespace abreast::launch {
 namespace {
@@ -42,21 +43,6 @@ Elf64_Ehdr read_header(const Descriptor& file, const std::string& description) {
   return header;
 }
 
-bool is_written_in_go(const Descriptor& file, const Elf64_Ehdr& header) {
-  constexpr auto kMark = std::to_array(".go.buildinfo");
-  auto section = [&](size_t index) {
-    Elf64_Shdr found{};
-    read_at(file, header.e_shoff + index * sizeof found, found);
-    return found;
-  };
-  uint64_t names = section(header.e_shstrndx).sh_offset;
-  for (size_t index = 0; index < header.e_shnum; ++index) {
-    auto name = kMark;
-    if (read_at(file, names + section(index).sh_name, name) && name == kMark) return true;
-  }
-  return false;
-}
-
 std::optional<Elf64_Phdr> find_segment(const Descriptor& file, const Elf64_Ehdr& header,
                                        uint32_t type) {
   Elf64_Phdr segment{};
@@ -77,32 +63,33 @@ bool needs_a_library(const Descriptor& file, const Elf64_Ehdr& header) {
   return false;
 }
 
-// See journal/go-servers.md.
-void check_go(const Descriptor& file, const Elf64_Ehdr& header, const std::string& description) {
-  // Go would then replace libc's thread-local storage, which the runtime uses.
-  if (!needs_a_library(file, header)) {
-    throw Error("The " + description +
-                " is written in Go, and not linked with libc. Build it with CGO_ENABLED=1 go build "
-                "-ldflags=-linkmode=external.");
-  }
-}
-
 Descriptor open_file(const std::string& path, const std::string& description) {
   return Descriptor(or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open the " + description));
 }
 
+ProgramKind kind_of(const Descriptor& file, const std::string& description) {
+  std::array<char, 2> start{};
+  if (read_at(file, 0, start) && start == std::array{'#', '!'}) return ProgramKind::kScript;
+  const Elf64_Ehdr header = read_header(file, description + ", which has no #! line,");
+  // One in Go may name a loader and yet have no libc, whose local storage it would then replace.
+  const bool is_dynamic = find_segment(file, header, PT_INTERP) && needs_a_library(file, header);
+  return is_dynamic ? ProgramKind::kDynamic : ProgramKind::kStatic;
+}
+
 }  // namespace
 
+ProgramKind kind_of_program(const std::string& name) {
+  const std::string path = search_path(name);
+  const std::string description = "guest's program " + path;
+  return kind_of(open_file(path, description), description);
+}
+
 Descriptor open_program(const std::string& name) {
-  std::string path = search_path(name);
-  std::string description = "guest's program " + path;
+  const std::string path = search_path(name);
+  const std::string description = "guest's program " + path;
   Descriptor file = open_file(path, description);
-  Elf64_Ehdr header = read_header(file, description);
-  if (is_written_in_go(file, header)) check_go(file, header, description);
-  if (!find_segment(file, header, PT_INTERP)) {
-    throw Error("The " + description + " is statically linked, so the runtime can't be preloaded.");
-  }
-  return file;
+  if (kind_of(file, description) == ProgramKind::kDynamic) return file;
+  return make_starter(path);
 }
 
 Descriptor open_runtime(const std::string& path) {

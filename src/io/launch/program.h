@@ -7,8 +7,11 @@
 
 namespace abreast::launch {
 
-// Throws Error unless `name` is, or is found in PATH as, a dynamically linked x86-64 program.
-// One in Go also needs libc.
+enum class ProgramKind { kDynamic, kStatic, kScript };  // the first is linked with libc.so
+
+// These two throw Error unless `name` is, or is found in PATH as, an x86-64 program or a script.
+ProgramKind kind_of_program(const std::string& name);
+// For all but a dynamic one it gives a starter: see starter.h.
 Descriptor open_program(const std::string& name);
 
 // Throws Error unless `path` is the guest runtime. The loader only warns about a library that it
