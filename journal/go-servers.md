@@ -1,5 +1,7 @@
 # Go servers
 
+*The last section is replaced by [execve in the runtime](execve-in-the-runtime.md): static programs now run.*
+
 **Problem.** Every Go program was refused. There had been two reasons: calls ran on the caller's small stack, and Go finds the vDSO by itself.
 Both had since been mended for other servers' sake ([stacks](a-stack-for-each-threads-calls.md), [bug 39c](bug-39c-the-vdso-gave-the-machines-time.md)), but nobody had tried Go again.
 
