@@ -79,6 +79,7 @@ bool is_open(int fd) { return fcntl(fd, F_GETFD) >= 0; }
 void nothing_more() {}
 
 void check_errors() {
+  closefrom(3);
   const int kept = open(".", O_RDONLY | O_CLOEXEC);
   std::thread other([] { usleep(100'000); });
   ABREAST_CHECK(execute("absent") == ENOENT && execute("") == ENOENT);
@@ -319,6 +320,14 @@ void then_protections() {
                 pthread_attr_getstack(&attributes, &lowest, &bytes) == 0);
   const auto height = reinterpret_cast<uintptr_t>(&bytes) - reinterpret_cast<uintptr_t>(lowest);
   ABREAST_CHECK(bytes > 7 << 20 && bytes <= 8 << 20 && height < bytes && height > 7 << 20);
+
+  // As the loader does for a library that needs it.
+  constexpr uint8_t kReturn = 0xc3;
+  std::array<volatile uint8_t, 3 * kPage> code{kReturn};
+  const auto above = reinterpret_cast<uintptr_t>(&code.back()) / kPage * kPage;
+  ABREAST_CHECK(mprotect(reinterpret_cast<void*>(above), kPage,
+                         PROT_READ | PROT_WRITE | PROT_EXEC | PROT_GROWSDOWN) == 0);
+  reinterpret_cast<void (*)()>(const_cast<uint8_t*>(code.data()))();
 }
 
 void check_by_descriptor() {

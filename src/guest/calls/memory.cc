@@ -369,6 +369,11 @@ long sys_mprotect(uintptr_t address, size_t bytes, int protection) {
   bytes = whole_pages(bytes);
   if (address % kPageBytes != 0) return -EINVAL;
   if (bytes != 0 && window::contains(address, bytes)) {
+    if (const uintptr_t height = address - space().executed.stack_begin;
+        (protection & PROT_GROWSDOWN) != 0 && height < kStackBytes) {
+      address -= height;
+      bytes += height;
+    }
     if (!window::is_taken(address, bytes)) return -ENOMEM;
     const Stretch stretch(address, address + bytes);
     if ((protection & PROT_WRITE) != 0 && intersects(space().uncommitted, stretch)) {

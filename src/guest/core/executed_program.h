@@ -14,7 +14,8 @@ struct ExecutedProgram {
   bool exists() const { return !arguments.empty(); }
 
   const Libc* libc = nullptr;  // see calls/routes.h. A static program has none
-  // On its first stack, for /proc/self.
+  uintptr_t stack_begin = 0;   // the lowest address of its first stack
+  // On that stack, for /proc/self.
   Bytes arguments;
   Bytes environment;
   Bytes auxiliary_vector;

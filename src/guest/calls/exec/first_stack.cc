@@ -237,6 +237,7 @@ long FirstStack::build(const Executable& found, uintptr_t programs_bias,
   for (const auto& [key, value] : own_entries) add_entry(key, value);
 
   ExecutedProgram& executed = this_address_space().executed;
+  executed.stack_begin = top - kStackBytes;
   executed.arguments = bytes_between(text, text + arguments_end_);
   executed.environment = bytes_between(text + arguments_end_, text + environment_end_);
   executed.auxiliary_vector = bytes_between<uint64_t>(vector, next);
