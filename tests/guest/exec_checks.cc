@@ -15,6 +15,7 @@
 #include <sys/syscall.h>
 #include <sys/time.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cfenv>
@@ -232,34 +233,34 @@ void check_threads() {
   static std::mutex mutex;
   ABREAST_CHECK(pipe(ends.data()) == 0);
   mutex.lock();
-  const auto waits = std::to_array<void (*)()>(
-      {[] { mutex.lock(); }, [] { pause(); }, [] { sleep(1000); },
-       [] {
-         char byte = 0;
-         if (read(ends[0], &byte, 1) == 1) _exit(3);
-       },
-       [] {
-         pollfd wanted{ends[0], POLLIN};
-         poll(&wanted, 1, -1);
-       },
-       [] {
-         epoll_event event{EPOLLIN};
-         const int epoll = epoll_create1(EPOLL_CLOEXEC);
-         epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &event);
-         epoll_wait(epoll, &event, 1, -1);
-       },
-       [] {
-         sigset_t all;
-         sigfillset(&all);
-         pthread_sigmask(SIG_BLOCK, &all, nullptr);
-         sigwaitinfo(&all, nullptr);
-       },
-       [] {
-         for (static std::atomic<uint64_t> count;;) ++count;
-       },
-       [] {
-         while (true) std::thread(sched_yield).join();
-       }});
+  const auto waits =
+      std::to_array<void (*)()>({[] { mutex.lock(); }, [] { pause(); }, [] { sleep(1000); },
+                                 [] {
+                                   char byte = 0;
+                                   if (read(ends[0], &byte, 1) == 1) _exit(3);
+                                 },
+                                 [] {
+                                   pollfd wanted{ends[0], POLLIN};
+                                   poll(&wanted, 1, -1);
+                                 },
+                                 [] {
+                                   epoll_event event{EPOLLIN};
+                                   const int epoll = epoll_create1(EPOLL_CLOEXEC);
+                                   epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &event);
+                                   epoll_wait(epoll, &event, 1, -1);
+                                 },
+                                 [] {
+                                   sigset_t all;
+                                   sigfillset(&all);
+                                   pthread_sigmask(SIG_BLOCK, &all, nullptr);
+                                   sigwaitinfo(&all, nullptr);
+                                 },
+                                 [] {
+                                   for (static std::atomic<uint64_t> count;;) ++count;
+                                 },
+                                 [] {
+                                   while (true) std::thread(sched_yield).join();
+                                 }});
   for (auto* wait : waits) std::thread([wait] { wait(), _exit(4); }).detach();
   auto executing = [] {
     usleep(20'000);

@@ -74,7 +74,9 @@ TEST_F(Exec, EndsTheOtherThreadsOnSeveralCores) {
   EXPECT_EQ(log_of(options), "all is well\n");
 }
 
-TEST_F(Exec, AStaticProgramMayBeTheFirst) { expect_as_on_linux(checking("words", "fixed", "static")); }
+TEST_F(Exec, AStaticProgramMayBeTheFirst) {
+  expect_as_on_linux(checking("words", "fixed", "static"));
+}
 
 TEST_F(Exec, AScriptMayBeTheFirstAndNeedsNoRefusedCall) {
   for (const std::string shell : {"/bin/sh", "/bin/bash"}) {

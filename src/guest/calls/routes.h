@@ -68,11 +68,11 @@ inline void find_wrappers() {
 
 // Exports `name`, which leads to a wrapper or else to `function`. The label gives it libc's name
 // without clashing with libc's declaration of it. The rest is the route's first `own`.
-#define ABREAST_ROUTE(name, function, ...)                                                   \
-  [[gnu::used, gnu::section("abreast_routes")]] Route route_of_##name{#name, __VA_ARGS__};   \
-  extern "C" [[gnu::visibility("default")]] RoutedFunction interposed_##name asm(#name);     \
-  long interposed_##name(long a, long b, long c, long d, long e, long f) {                   \
-    RoutedFunction* wrapper = route_of_##name.wrapper;                                       \
-    auto* own = reinterpret_cast<RoutedFunction*>(reinterpret_cast<void*>(function));        \
-    return (wrapper != nullptr ? wrapper : own)(a, b, c, d, e, f);                           \
+#define ABREAST_ROUTE(name, function, ...)                                                 \
+  [[gnu::used, gnu::section("abreast_routes")]] Route route_of_##name{#name, __VA_ARGS__}; \
+  extern "C" [[gnu::visibility("default")]] RoutedFunction interposed_##name asm(#name);   \
+  long interposed_##name(long a, long b, long c, long d, long e, long f) {                 \
+    RoutedFunction* wrapper = route_of_##name.wrapper;                                     \
+    auto* own = reinterpret_cast<RoutedFunction*>(reinterpret_cast<void*>(function));      \
+    return (wrapper != nullptr ? wrapper : own)(a, b, c, d, e, f);                         \
   }

@@ -375,8 +375,8 @@ const Mapping* find_unclaimed_mapping(Node& file, int64_t offset, size_t bytes) 
 }
 
 const Mapping* find_unclaimed_mapping_in(uintptr_t begin, uintptr_t end) {
-  for (auto each = by_address().upper_bound(begin);
-       each != by_address().end() && each->begin < end; ++each) {
+  for (auto each = by_address().upper_bound(begin); each != by_address().end() && each->begin < end;
+       ++each) {
     if (each->is_unclaimed) return &*each;
   }
   return nullptr;

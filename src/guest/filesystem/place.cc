@@ -238,11 +238,11 @@ void note_programs_path() {
 
 void note_executed_file(Node& file) {
   Path path;
-  const bool has_path =
-      file.is_on_disk()
-          ? path.append(file.origin().path().view())
-          : !file.names.empty() && tree::path_of(file.names.front().folder, path) == 0 &&
-                path.append("/") && path.append(file.names.front().name.view());
+  const bool has_path = file.is_on_disk()
+                            ? path.append(file.origin().path().view())
+                            : !file.names.empty() &&
+                                  tree::path_of(file.names.front().folder, path) == 0 &&
+                                  path.append("/") && path.append(file.names.front().name.view());
   const std::string_view text = has_path ? path.view() : "/memfd:";
   auto& kept = this_process().programs_path;
   kept[text.copy(kept.data(), text.size())] = 0;

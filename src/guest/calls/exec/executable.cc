@@ -88,9 +88,9 @@ long split(ScriptLine& line) {
 }
 
 bool is_sound(const Elf64_Phdr& segment, uint64_t file_bytes) {
-  const bool is_in_file =
-      segment.p_filesz <= file_bytes && segment.p_offset <= file_bytes - segment.p_filesz &&
-      (segment.p_vaddr - segment.p_offset) % kPageBytes == 0;
+  const bool is_in_file = segment.p_filesz <= file_bytes &&
+                          segment.p_offset <= file_bytes - segment.p_filesz &&
+                          (segment.p_vaddr - segment.p_offset) % kPageBytes == 0;
   return (segment.p_filesz == 0 || is_in_file) && segment.p_filesz <= segment.p_memsz &&
          segment.p_vaddr < kUserAddressEnd && segment.p_memsz < kUserAddressEnd;
 }

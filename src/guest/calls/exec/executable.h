@@ -41,7 +41,8 @@ struct Executable : heap::Allocated {
 
   // By which the caller asked for it.
   std::array<char, PATH_MAX + sizeof "/dev/fd/2147483647/"> name{};
-  // Each script's interpreter is the next, and the last one's is the program. Linux follows as many.
+  // Each script's interpreter is the next, and the last one's is the program. Linux follows as
+  // many.
   std::array<ScriptLine, 5> scripts;
   size_t script_count = 0;
   ElfFile program;

@@ -3,7 +3,6 @@
 #include <asm/prctl.h>
 #include <fcntl.h>
 
-
 #include "guest/calls/exec/first_stack.h"
 #include "guest/calls/exec/loader.h"
 #include "guest/calls/memory.h"

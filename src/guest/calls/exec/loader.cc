@@ -80,7 +80,8 @@ long load_low(const ElfFile& elf, int fd) {
   if (long failure = low_window::take(elf.begin, elf.end - elf.begin)) return failure;
   const long failure = for_each_segment(elf, 0, [&](const Placed& segment) {
     const size_t bytes = segment.file_end - segment.begin;
-    const long count = sys_pread64(fd, reinterpret_cast<void*>(segment.begin), bytes, segment.offset);
+    const long count =
+        sys_pread64(fd, reinterpret_cast<void*>(segment.begin), bytes, segment.offset);
     return count < 0 || static_cast<size_t>(count) == bytes ? count : -EIO;
   });
   if (failure != 0) return failure;

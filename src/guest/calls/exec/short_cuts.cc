@@ -26,8 +26,8 @@ dl_find_object runtime{};
 
 }  // namespace
 
-// A signal's handler has the runtime's functions beneath it. An unwinder asks here for their tables,
-// as when it runs the destructors of a thread that is cancelled.
+// A signal's handler has the runtime's functions beneath it. An unwinder asks here for their
+// tables, as when it runs the destructors of a thread that is cancelled.
 extern "C" [[gnu::visibility("default")]] FindObject find_object asm("_dl_find_object");
 int find_object(void* address, dl_find_object* found) {
   if (address < runtime.dlfo_map_start || address >= runtime.dlfo_map_end)
