@@ -6,6 +6,7 @@
 #include "guest/core/kernel.h"
 #include "guest/core/window.h"
 #include "guest/signals/signals.h"
+#include "guest/threads/interest.h"
 #include "guest/threads/phase.h"
 #include "guest/threads/turns.h"
 
@@ -168,15 +169,12 @@ bool end_other_threads() {
   ProcessThreads& threads = *this_process().threads;
   if (threads.survivor != nullptr) return false;
   threads.survivor = running_thread;
-  // On several cores, one may start another before it is interrupted.
-  while (threads.count > 1) {
-    threads.all.visit_while([](Thread& thread) {
-      if (&thread != running_thread)
-        send_signal({.si_signo = SIGKILL, .si_code = SI_KERNEL}, &thread);
-      return true;
-    });
-    spend(Effort::kFruitless);
-  }
+  threads.all.visit_while([](Thread& thread) {
+    if (&thread != running_thread)
+      send_signal({.si_signo = SIGKILL, .si_code = SI_KERNEL}, &thread);
+    return true;
+  });
+  while (threads.count > 1) wait_in_spite_of_signals(&threads.survivor);
   threads.survivor = nullptr;
   return true;
 }

@@ -56,6 +56,14 @@ void Interests::add(const void* key, uint32_t events) {
   interest->start(key, events);
 }
 
+void wait_in_spite_of_signals(const void* key) {
+  Interest interest;
+  interest.start(key, UINT32_MAX);
+  running_thread->signals.need_attention = false;
+  suspend_until(kNever);
+  running_thread->signals.need_attention = true;
+}
+
 size_t wake_interested(const void* key, uint32_t events, size_t most) {
   return take_interests(key, events, most,
                         [](Interest& interest) { wake_thread(*interest.thread, Woken::kByEvent); });

@@ -35,6 +35,9 @@ class Interests {
   Interest first_;
 };
 
+// Returns when the key has been woken, or perhaps sooner. Signals wait until the call's end.
+void wait_in_spite_of_signals(const void* key);
+
 // Both take those that have waited longest, and return how many.
 size_t wake_interested(const void* key, uint32_t events, size_t most = SIZE_MAX);
 size_t move_interests(const void* key, const void* new_key, size_t most);

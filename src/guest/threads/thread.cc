@@ -11,6 +11,7 @@
 #include "guest/core/window.h"
 #include "guest/threads/bad_pointers.h"
 #include "guest/threads/futex.h"
+#include "guest/threads/interest.h"
 #include "guest/threads/phase.h"
 #include "guest/threads/scheduler.h"
 #include "guest/threads/turns.h"
@@ -79,6 +80,8 @@ long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent
   if ((flags & kThreadFlags) != kThreadFlags || stack == 0) {
     return refuse_process("fork");
   }
+  // On several cores, a thread that execve is ending may come here before it is interrupted.
+  if (this_process().threads->survivor != nullptr) return -EAGAIN;
   if (thread_count >= soft_limit(RLIMIT_NPROC)) return -EAGAIN;
   if (!gauge(Limit::kThreads).has_room()) return refuse_at(Limit::kThreads, "clone", EAGAIN);
   uintptr_t call_stack = window::borrow(kCallStackBytes);
@@ -124,7 +127,8 @@ long sys_exit(int status) {
     unless_it_faults([&] { *thread.cleared_at_exit = 0; });
     wake_futex(thread.cleared_at_exit, 1);
   }
-  --this_process().threads->count;
+  ProcessThreads& own = *this_process().threads;
+  if (--own.count == 1 && own.survivor != nullptr) wake_interested(&own.survivor, UINT32_MAX);
   gauge(Limit::kThreads).used = --thread_count;
   end_running_thread();
 }
