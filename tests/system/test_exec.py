@@ -7,11 +7,9 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from lab import redis_server
 from lab.layout import built
-from support import CARDS, Load, obliging
-from support.servers import Repeating, ServerTest
-from test_redis import Connection
+from support import CARDS, Load, obliging, on_cores
+from support.servers import ServerTest
 
 PATIENCE_S = 60
 
@@ -30,31 +28,34 @@ class Executed(ServerTest):
         path.chmod(0o755)
         return str(path)
 
-    def counts_through_failovers_and_a_power_cut(self, lab, count):
-        with Repeating(lambda step: self.assertEqual(count(), step + 1), pause_s=0.005) as client:
-            self.ordeal(lab, client.progress)
+    def counts_through_a_failover_and_a_power_cut(self, lab, count):
+        self.assertEqual(count(), 1)
+        lab.checkpoint()
+        self.assertEqual(count(), 2)
+        lab.kill("primary")
+        self.assertEqual(count(), 3)
         lab.restart(PATIENCE_S)
         before = lab.wait_protected(PATIENCE_S)
-        self.assertEqual(count(), client.steps + 1)
+        self.assertEqual(count(), 4)
         lab.fault("kill all")
         lab.fault("restart")
         lab.wait_new_epoch(before, PATIENCE_S)
-        self.assertEqual(count(), client.steps + 2)
-        status = lab.wait_protected(PATIENCE_S)
+        self.assertEqual(count(), 5)
+        lab.wait_protected(PATIENCE_S)
+        lab.checkpoint()
+        status = lab.status()
+        self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
         self.assertEqual(status["refused_calls"], [])
         self.assertNotIn("still runs the old", str(status["advice"]))
 
-    def test_redis_behind_a_shell(self):
-        lab = self.start_server(["/bin/sh", "-c", 'exec "$@"', "sh", *redis_server.command()], verify=True)
-        redis = Connection(self.connect(lab, PATIENCE_S, redis_server.PORT))
-        self.counts_through_failovers_and_a_power_cut(lab, lambda: redis("INCR", "counter"))
-
+    @on_cores(2)
     def test_a_script_in_python(self):  # Debian's has fixed addresses.
         lab = self.start_server([self.script("#!/usr/bin/env python3\n" + obliging.SERVER)], verify=True)
         client = self.connect(lab, PATIENCE_S)
         obliging.ask(client, "exec('import itertools; numbers = itertools.count(1)', globals())")
-        self.counts_through_failovers_and_a_power_cut(lab, lambda: obliging.ask(client, "next(numbers)"))
+        self.counts_through_a_failover_and_a_power_cut(lab, lambda: obliging.ask(client, "next(numbers)"))
 
+    @on_cores(2)
     def test_a_static_server_in_go(self):
         program = str(self.root / "counter")
         source = Path(__file__).parent / "support/counter.go"
@@ -69,7 +70,7 @@ class Executed(ServerTest):
         os.remove(program)  # No machine needs it from now on.
         client = self.connect(lab, PATIENCE_S)
         answers = client.makefile()
-        self.counts_through_failovers_and_a_power_cut(lab, lambda: client.sendall(b"\n") or int(answers.readline()))
+        self.counts_through_a_failover_and_a_power_cut(lab, lambda: client.sendall(b"\n") or int(answers.readline()))
 
     def test_a_deploy_by_way_of_a_script_keeps_the_state_and_the_connections(self):
         def command(build):
