@@ -259,15 +259,24 @@ void check_threads() {
                                    for (static std::atomic<uint64_t> count;;) ++count;
                                  },
                                  [] {
-                                   while (true) std::thread(sched_yield).join();
+                                   // Linux gives EAGAIN while another thread is in execve.
+                                   auto nothing = [](void*) -> void* { return nullptr; };
+                                   for (pthread_t thread{};;) {
+                                     if (pthread_create(&thread, nullptr, nothing, nullptr) == 0)
+                                       pthread_join(thread, nullptr);
+                                   }
                                  }});
   for (auto* wait : waits) std::thread([wait] { wait(), _exit(4); }).detach();
+  static std::atomic<bool> are_all_started;
   auto executing = [] {
-    usleep(20'000);
+    do usleep(20'000);
+    while (!are_all_started);
     go_on_with("then_threads", {std::to_string(getpid())});
   };
   std::thread rival(executing);
-  std::thread(executing).join();
+  std::thread other(executing);
+  are_all_started = true;
+  other.join();
 }
 
 void then_threads() {
