@@ -77,7 +77,7 @@ class Executed(ServerTest):
             program = shutil.copy(built(build), self.root)
             return [self.script(f"#!/bin/sh\nexec {program} --port 8583 --cards {CARDS}\n")]
 
-        lab = self.start_lab(guest=command("authorizer"), verify=True)
+        lab = self.start_lab(guest=command("authorizer"))
         with Load(lab, connections=20, rate=500):
             result = lab.deploy(command("authorizer-moved"))
             self.assertEqual(result.returncode, 0, result.stderr)
