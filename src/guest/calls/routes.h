@@ -45,6 +45,7 @@ struct Introduction {
 };
 
 // The linker marks the ends of the section.
+// NOLINTNEXTLINE(bugprone-dynamic-static-initializers)
 extern "C" [[gnu::visibility("hidden")]] Route __start_abreast_routes[], __stop_abreast_routes[];
 inline std::span<Route> own_routes() { return {__start_abreast_routes, __stop_abreast_routes}; }
 

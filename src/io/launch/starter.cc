@@ -22,10 +22,11 @@ Descriptor make_starter(const std::filesystem::path& program) {
   const std::string path = absolute(program);
   if (path.size() >= PATH_MAX) throw Error("The path of the guest's program is too long.");
   Buffer bytes(kStarter, kStarterEnd);
-  const auto mark = std::ranges::search(bytes, std::string_view(ABREAST_STARTER_MARK));
-  ABREAST_CHECK(!mark.empty());
-  std::ranges::fill(mark, 0);
-  std::ranges::copy(path, mark.begin());
+  constexpr std::string_view kMark = ABREAST_STARTER_MARK;
+  const auto mark = std::search(bytes.begin(), bytes.end(), kMark.begin(), kMark.end());
+  ABREAST_CHECK(mark != bytes.end());
+  std::fill_n(mark, kMark.size(), 0);
+  std::ranges::copy(path, mark);
   return in_memory(kName, bytes);
 }
 

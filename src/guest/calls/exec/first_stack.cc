@@ -11,6 +11,7 @@
 namespace abreast::guest {
 namespace {
 
+constexpr std::string_view kEndOfWord("\0", 1);
 // Linux's limits. All words, with their pointers, may take a quarter of the stack's limit.
 constexpr size_t kMaxWordBytes = 128 << 10;
 constexpr size_t kMaxTextBytes = kStackBytes / 4;
@@ -114,7 +115,7 @@ void FirstStack::append(std::string_view text) {
 
 void FirstStack::add(std::initializer_list<std::string_view> parts) {
   for (const std::string_view part : parts) append(part);
-  append({"", 1});
+  append(kEndOfWord);
   ++count_;
 }
 
@@ -180,7 +181,7 @@ long FirstStack::take_words(const Executable& found, const char* const* argument
   add_environment(found, environment);
   environment_end_ = bytes_;
   append(found.name.data());
-  append({"", 1});
+  append(kEndOfWord);
   return has_overflowed_ ? -E2BIG : 0;
 }
 
