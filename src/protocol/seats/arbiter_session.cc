@@ -207,6 +207,9 @@ void ArbiterSession::meet_later(const Record& record) {
   if (!rival_) environment_.log("An operator has had the service go on without this replica.");
   rival_ = record;
   seats_.learn(record);
+  // The operator who gave this replica its order had not seen that revival.
+  if (is_writing() && record.lineage == next_.lineage && record.restoration >= next_.restoration)
+    overrules_ = false;
   if (!overrules_) stage_ = Stage::kSettled;
 }
 
