@@ -29,7 +29,10 @@ endif()
 sim_test(seeds --runs 3750)
 sim_test(sick_machines --sick --runs 2600)
 sim_test(deploys --set deploys=true --runs 1000)
-sim_test(restarts --set restarts=true --set stores=true --set "weather=single faults" --runs 200)
+set(restarts --set restarts=true --set stores=true)
+sim_test(restarts ${restarts} --set "weather=single faults" --runs 200)
+sim_test(restarts_among_faults ${restarts} --set "weather=overlapping faults"
+  --set faults_may_last=false --runs 200)
 set(with_datagrams --set datagrams=true --set dialling_ports=10000)
 sim_test(datagrams ${with_datagrams} --runs 500)
 set(shared_datagrams ${with_datagrams} --set both_hear=true --set periodic=false --set weather=calm

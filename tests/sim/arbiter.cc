@@ -100,7 +100,7 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request) {
     const std::optional<Record> old = replica::decode_record(request.expected);
     world_.require(!old || next.is_later_than(*old), "P5: {} wrote over a later record",
                    host.name());
-    if (!old || next.term() != old->term()) heed_limits(host, next);
+    if (!notice_fork(host, next) && (!old || next.term() != old->term())) heed_limits(host, next);
     judge_new_epoch(host, next);
     if (!next.is_later_than(latest_)) world_.count("records that were written back");
   }
@@ -110,6 +110,22 @@ void Arbiter::write(const Host& host, const ArbiterRequest& request) {
     world_.oracle->on_new_record(next, revives);
   }
   world_.oracle->on_arbiter_write(host, next == latest_);
+}
+
+// A revival and another epoch may begin side by side, in either order, at the two arbiters.
+bool Arbiter::notice_fork(const Host& host, const Record& next) {
+  GivenUp& given_up = world_.oracle->given_up();
+  if (next.restoration > latest_.restoration) {
+    was_revived_in_split_ = split_ && world_.now() < split_->until;
+    const Host* primary = world_.oracle->primary();
+    if (was_revived_in_split_ && primary != nullptr && primary != &host &&
+        latest_.backup != next.primary)
+      given_up.on_record(latest_);
+    return false;
+  }
+  if (next.restoration == latest_.restoration || !was_revived_in_split_) return false;
+  given_up.on_record(next);
+  return true;
 }
 
 // The ways in which a stale state can begin an epoch, and nothing can tell.

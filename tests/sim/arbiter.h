@@ -52,6 +52,8 @@ class Arbiter {
   Cluster& cluster_of(const Host& host);
   replica::ArbiterReply apply(const Host& host, const replica::ArbiterRequest& request);
   void write(const Host& host, const replica::ArbiterRequest& request);
+  // Says whether `next` is of the history that was given up.
+  bool notice_fork(const Host& host, const replica::Record& next);
   void heed_limits(const Host& host, const replica::Record& next);
   void judge_new_epoch(const Host& host, const replica::Record& next);
   State choose_snapshot();
@@ -65,6 +67,7 @@ class Arbiter {
   Time down_until_{};
   uint64_t restarts_ = 0;
   uint64_t splits_ = 0;
+  bool was_revived_in_split_ = false;
   bool is_as_last_written_ = false;  // it went back to the last moment of some record
   replica::Record latest_;           // of all that have been written, even if it has been lost
   std::map<Epoch, replica::Member> winners_;

@@ -12,6 +12,7 @@ using Kind = Request::Kind;
 
 constexpr Duration kLeastTimeout = 200ms;
 constexpr Duration kLongestLinger = 700ms;
+constexpr Duration kTimesOutAfter = 10s;
 constexpr Duration kLatestDuplicateSyn = 1500ms;
 // Numbers of two lives of a tuple lie further apart than any stream here is long.
 constexpr uint32_t kLeastInitialDistance = 1 << 20;
@@ -44,6 +45,23 @@ void Client::inquire() {
   inquiry_due_ = true;
   act_at_ = world_.now();
   alarm_.ring_by(act_at_);
+}
+
+void Client::give_up() {
+  if (session_ == nullptr) return;
+  const std::vector<uint16_t>& ids = session_->request_ids;
+  const bool inquires = !ids.empty() && world_.history->request(ids.front()).kind == Kind::kInquire;
+  abandon();
+  if (!inquires) return;
+  world_.count("inquiries that a revival cut short");
+  inquire();
+}
+
+void Client::on_given_up(const wire::Segment& segment) {
+  if (session_ == nullptr || segment.destination != address_ || segment.destination_port != port_)
+    return;
+  session_->may_be_given_up = true;
+  expect_reset();
 }
 
 void Client::expect_reset() {
@@ -194,6 +212,9 @@ void Client::go_round() {
   Time now = habits_.now = world_.now();
   if (session_ != nullptr) read();
   if (session_ != nullptr) notice_ending();
+  // The other history may have another connection of the same tuple, which only ever challenges it.
+  if (session_ != nullptr && session_->may_be_given_up && now > connected_at_ + kTimesOutAfter)
+    abandon();
   if (now >= act_at_) {
     const Duration period = world_.scenario.asks_every;
     act_at_ = now + (period != 0s ? random_.between(period / 2, period * 3 / 2)

@@ -17,9 +17,10 @@ class Client {
   bool finished() const { return world_.winding_down && session_ == nullptr && !inquiry_due_; }
   // Makes one more connection, and asks for the ledger.
   void inquire();
-  void give_up() {
-    if (session_ != nullptr) abandon();
-  }
+  // An inquiry is made again.
+  void give_up();
+  // A history that has been given up sends it, perhaps to this client.
+  void on_given_up(const wire::Segment& segment);
   // The server has been started anew.
   void expect_reset();
   // Its timer has doubled, and may take seconds to send again what an outage has lost.

@@ -315,7 +315,7 @@ void Faults::inflict(Kind kind, Host& victim, Duration length, bool for_all) {
       victim.reset_link();
       return heal_after(300ms, [] {});
     case Kind::kRevert:
-      victim.revert();
+      choose("is_brief", false) ? victim.revert_briefly() : victim.revert();
       return heal_after(300ms, [] {});
     case Kind::kSlowLink:
       raise_for(world_.slow_links, length);
@@ -405,8 +405,11 @@ void Faults::lose_history(Kind kind, Host& victim, Duration length) {
   const Duration down = kind == Kind::kSplitArbiter ? 0s : Arbiter::kRestoringTakes;
   if (kind == Kind::kSplitArbiter) {
     world_.arbiter->split(victim, kPairPartsWithin + length);
-    heal_after(choose("cut_after", random_.up_to(length)),
-               [=, this, &victim] { cut_links(victim, true, true, length); });
+    const Duration cut_after = choose("cut_after", random_.up_to(length));
+    const Host& companion = world_.choose_machine(name_in(struck_, "companion"), victim);
+    heal_after(cut_after, [=, this, &victim, &companion] { cut_off(victim, companion, length); });
+    if (const auto wait = choose("revived_after", std::optional<Duration>()))
+      heal_after(cut_after + *wait, [&victim] { victim.restore_record(true); });
   } else {
     const Duration away = choose("away", kPairPartsWithin + random_.up_to(down + length));
     const uint32_t way = choose("way", random_.below(4));
@@ -495,6 +498,18 @@ void Faults::cut_links(const Host& victim, bool outwards, bool inwards, Duration
   }
 }
 
+// Those two, which may be the same, reach only each other.
+void Faults::cut_off(const Host& one, const Host& other, Duration length) {
+  const auto is_inside = [&](size_t index) {
+    return index == one.index() || index == other.index();
+  };
+  for (size_t from = 0; from < kMaxMachines; ++from) {
+    for (size_t to = 0; to < kMaxMachines; ++to) {
+      if (is_inside(from) != is_inside(to)) raise_for(world_.link_cuts.at(from).at(to), length);
+    }
+  }
+}
+
 void Faults::raise_for(int& count, Duration length) {
   ++count;
   heal_after(length, [&count] { --count; });
@@ -524,7 +539,7 @@ void Faults::follow_note(Host& host) {
 void Faults::play_operator() {
   if (world_.scenario.only_faulty) return;
   if (!world_.scenario.operator_is_hasty && world_.oracle->has_majority() &&
-      world_.oracle->may_lose_primary())
+      world_.oracle->may_lose_primary() && !world_.oracle->given_up().record())
     return;
   // Without a confirmation, the command must be harmless wherever and whenever it is run.
   if (!single_ && !world_.scenario.needs_no_revival && random_.percent(3)) {

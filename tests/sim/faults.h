@@ -97,6 +97,7 @@ class Faults {
   Host& choose_victim();
   void inflict(Kind kind, Host& victim, Duration length, bool for_all);
   void cut_links(const Host& victim, bool outwards, bool inwards, Duration length);
+  void cut_off(const Host& one, const Host& other, Duration length);
   void raise_for(int& count, Duration length);
   void heal_after(Duration length, Scheduler::Action heal);
   void lose_history(Kind kind, Host& victim, Duration length);

@@ -29,12 +29,21 @@ void History::judge_by_inquiry() {
   judge(ledger);
 }
 
-void History::judge(std::span<const LedgerEntry> ledger) {
-  Books books{};
+void History::fork(std::span<const LedgerEntry> ledger) {
+  if (!given_up_ledger_) {
+    for (Session& session : sessions_) session.may_be_given_up = true;
+  }
+  // A backup may be behind its primary.
+  if (!given_up_ledger_ || ledger.size() >= given_up_ledger_->size())
+    given_up_ledger_.emplace(ledger.begin(), ledger.end());
+}
+
+std::vector<History::Replayed> History::replay(std::span<const LedgerEntry> ledger, Books& books) {
   std::vector<Replayed> replays(sessions_.size());
   for (const LedgerEntry& entry : ledger) {
     if (entry.request_id >= requests_.size()) {
-      return world_.require(false, "P2: the ledger has a request that nobody made");
+      world_.require(false, "P2: the ledger has a request that nobody made");
+      break;
     }
     const auto& [request, session] = requests_[entry.request_id];
     const std::vector<uint16_t>& ids = sessions_[session].request_ids;
@@ -49,7 +58,21 @@ void History::judge(std::span<const LedgerEntry> ledger) {
     replayed.closed |= outcome.closes;
     replayed.reset |= outcome.resets;
   }
-  for (const Session& session : sessions_) compare(session, replays[session.number]);
+  return replays;
+}
+
+void History::judge(std::span<const LedgerEntry> ledger) {
+  Books books{};
+  std::vector<Replayed> replays = replay(ledger, books);
+  std::vector<Replayed> given_up;
+  if (given_up_ledger_) given_up = replay(*given_up_ledger_, *std::make_unique<Books>());
+  for (const Session& session : sessions_) {
+    const std::string flaw = flaw_of(session, replays[session.number]);
+    const bool is_given_up = !flaw.empty() && session.may_be_given_up &&
+                             flaw_of(session, given_up.at(session.number)).empty();
+    if (is_given_up) world_.count("connections whose answers a revival gave up");
+    world_.require(flaw.empty() || is_given_up, "{}", flaw);
+  }
   for (const auto& [id, advice] : advices_) compare(advice, books);
   replayed_books_ = books;
   world_.count("connections", sessions_.size());
@@ -65,19 +88,20 @@ void History::compare(const Advice& advice, const Books& books) {
                  advice.request_id);
 }
 
-void History::compare(const Session& session, const Replayed& replayed) {
+std::string History::flaw_of(const Session& session, const Replayed& replayed) {
   auto difference = std::ranges::mismatch(session.received, replayed.stream);
-  world_.require(difference.in1 == session.received.end(),
-                 "P2: from byte {}, session {} got what a single server would not have sent",
-                 difference.in1 - session.received.begin(), session.number);
-  if (session.ending == Session::Ending::kEndOfStream) {
-    bool all_served = replayed.closed || replayed.requests == session.request_ids.size();
-    world_.require(difference.in2 == replayed.stream.end() && all_served && !replayed.reset,
-                   "P2: the stream of session {} ended early", session.number);
+  if (difference.in1 != session.received.end()) {
+    return fmt::format("P2: from byte {}, session {} got what a single server would not have sent",
+                       difference.in1 - session.received.begin(), session.number);
   }
-  world_.require(session.ending != Session::Ending::kResetByServer || replayed.reset ||
-                     session.crashes_server || session.meets_restart,
-                 "P3: session {} was reset, and not by the server", session.number);
+  const bool all_served = replayed.closed || replayed.requests == session.request_ids.size();
+  if (session.ending == Session::Ending::kEndOfStream &&
+      (difference.in2 != replayed.stream.end() || !all_served || replayed.reset))
+    return fmt::format("P2: the stream of session {} ended early", session.number);
+  if (session.ending == Session::Ending::kResetByServer && !replayed.reset &&
+      !session.crashes_server && !session.meets_restart)
+    return fmt::format("P3: session {} was reset, and not by the server", session.number);
+  return "";
 }
 
 }  // namespace abreast::sim

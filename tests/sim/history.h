@@ -19,6 +19,7 @@ struct Session {
   Ending ending = Ending::kNone;
   bool crashes_server = false;
   bool meets_restart = false;
+  bool may_be_given_up = false;  // see GivenUp
 };
 
 class History {
@@ -26,8 +27,8 @@ class History {
   explicit History(World& world) : world_(world) {}
 
   Session& begin_session();
-  // Leaves room in the ledger for the closing inquiry.
-  bool has_room() const { return requests_.size() + 1 < kMaxRequests; }
+  // Leaves room in the ledger for the closing inquiry, which a revival may make a client repeat.
+  bool has_room() const { return requests_.size() + 4 < kMaxRequests; }
   // Gives it its id.
   Request add(Session& session, Request request);
   const Request& request(uint16_t id) const { return requests_.at(id).request; }
@@ -37,6 +38,10 @@ class History {
   bool advices_are_complete() const {
     return replayed_books_ && advices_.size() == replayed_books_->advice_count;
   }
+
+  // The latest ledger of a history that has been given up. All sessions before the first such call
+  // may be that one's.
+  void fork(std::span<const LedgerEntry> ledger);
 
   // Replays the ledger on a single server, and compares what that sends with what clients got.
   void judge(std::span<const LedgerEntry> ledger);
@@ -55,14 +60,18 @@ class History {
     bool reset = false;
   };
 
+  // By session.
+  std::vector<Replayed> replay(std::span<const LedgerEntry> ledger, Books& books);
   void compare(const Advice& advice, const Books& books);
-  void compare(const Session& session, const Replayed& replayed);
+  // Empty if that explains all that its client got.
+  static std::string flaw_of(const Session& session, const Replayed& replayed);
 
   World& world_;
   std::deque<Session> sessions_;
   std::vector<Sent> requests_;
   std::map<uint16_t, Advice> advices_;  // that the issuer got, by request
   std::optional<Books> replayed_books_;
+  std::optional<std::vector<LedgerEntry>> given_up_ledger_;
 };
 
 }  // namespace abreast::sim

@@ -20,6 +20,7 @@ class Host final : public replica::Environment {
   const std::string& name() const { return settings_.name; }
   const wire::MacAddress& mac() const { return settings_.mac; }
   bool running() const { return process_ && !process_->dead; }
+  const replica::Record* record() const { return running() ? process_->node->record() : nullptr; }
   replica::Status status() const {
     return running() ? process_->node->status() : replica::Status{};
   }
@@ -92,6 +93,8 @@ class Host final : public replica::Environment {
   // As the others see a machine that is put back with its memory: they have heard later words than
   // it remembers, and its link is reset. Its memory itself can't be copied, and so stays as it is.
   void revert();
+  // By so little that no echo shows it.
+  void revert_briefly();
   void set_wall_clock();
   void restore_record(bool confirmed);
   void ask_for_switchover();
@@ -327,6 +330,7 @@ class Host final : public replica::Environment {
   Time when_clock_shows(Time time) const;
   bool copier_is_starved() const;
   void go_round();
+  void take_word(Bytes bytes);
   void read_frames();
   void notice_takeover();
   void read_guest();
@@ -377,6 +381,7 @@ class Host final : public replica::Environment {
   std::string synced_oath_text_;
   std::set<uint64_t> kept_releases_;  // whose files it has
   replica::Secret last_secret_{};
+  bool has_just_drawn_secret_ = false;
   uint64_t last_random_ = 0;
   Time guest_paused_until_{};
   std::shared_ptr<Process> process_;

@@ -52,9 +52,10 @@ void Host::replace_guest() {
 
 void Host::seed_guest() {
   process_->has_state = true;
+  if (has_just_drawn_secret_ && world_.oracle->record().reason == replica::kRestartedReason)
+    world_.count("revived states on whose files the server was started anew");
   // A server that is only started anew keeps the secret, and one that is revived draws another.
-  if (server() == 0 || world_.oracle->record().reason == replica::kRevivedReason)
-    world_.oracle->on_founding(last_secret_);
+  if (server() == 0 || has_just_drawn_secret_) world_.oracle->on_founding(last_secret_);
 }
 
 void Host::resume_guest() {
@@ -519,6 +520,7 @@ void Host::ask_arbiter(const replica::ArbiterRequest& request) {
 
 void Host::random_bytes(MutableBytes out) {
   for (uint8_t& byte : out) byte = static_cast<uint8_t>(world_.random.next());
+  has_just_drawn_secret_ = out.size() == sizeof last_secret_;
   last_secret_ = Reader(out).take<replica::Secret>().value_or(last_secret_);
   last_random_ = Reader(out).take<uint64_t>().value_or(0);
 }

@@ -21,6 +21,11 @@ void Host::revert() {
   reset_link();
 }
 
+void Host::revert_briefly() {
+  world_.oracle->on_brief_revert(*this);
+  reset_link();
+}
+
 void Host::send_to_seat(const std::string& address, Bytes message) {
   world_.require(message.size() <= replica::kLongestSeatMessage, "contract: a word is too long");
   world_.require(process_->reverted_life != 0 || !kept_status().forked_in,
@@ -51,11 +56,21 @@ void Host::send_to_seat(const std::string& address, Bytes message) {
     // One overtakes another only where the connection is dialled anew.
     Time& last = process_->last_word_due.at(other.index_);
     if (!random.percent(1)) due = last = std::max(last, due);
-    world_.scheduler.after(due - world_.now(), [&other, post = other.mailbox(),
-                                                bytes = std::move(bytes)]() mutable {
-      post([&other, bytes = std::move(bytes)] { other.process_->node->on_seat_message(bytes); });
-    });
+    world_.scheduler.after(due - world_.now(),
+                           [&other, post = other.mailbox(), bytes = std::move(bytes)]() mutable {
+                             post([&other, bytes = std::move(bytes)] { other.take_word(bytes); });
+                           });
   });
+}
+
+void Host::take_word(Bytes bytes) {
+  GivenUp& given_up = world_.oracle->given_up();
+  const bool has_forgotten_output = world_.oracle->is_reverted_briefly(*this);
+  if (!given_up.record() && !has_forgotten_output) return process_->node->on_seat_message(bytes);
+  replica::Word word = replica::decode_word(bytes).value();
+  if (!word.record.empty()) given_up.on_told(*this, word.stance.record.restoration);
+  if (has_forgotten_output) ++word.stock.released.digest;
+  process_->node->on_seat_message(encode_word(word));
 }
 
 // By the disk's own word, and not by the node's.

@@ -53,7 +53,8 @@ void Oracle::on_dial(wire::Incarnation incarnation, const wire::Tuple& tuple) {
 wire::Sequence Oracle::wire_initial(const replica::Secret& secret, uint64_t value) const {
   if (secret == secret_ && tuple_hashes_.contains(value)) return tuple_hashes_.at(value);
   auto found = streams_.find(value);
-  bool known = secret == secret_ && found != streams_.end() && !wire::is_dialled(value);
+  const bool is_in_use = secret == secret_ || (given_up_.record() && secret == former_secret_);
+  bool known = is_in_use && found != streams_.end() && !wire::is_dialled(value);
   return known ? found->second.initial : initial_sequence(world_.random, 0);
 }
 
@@ -164,13 +165,21 @@ void Oracle::on_arbiter_write(const Host& host, bool of_latest_record) {
 void Oracle::on_new_record(const replica::Record& record, bool restores) {
   const bool recovers =
       record_.epoch != 0 && !record_.names(record.primary) && record.epoch > record_.epoch;
+  if (record.epoch != record_.epoch) {
+    const Host* reverted = std::exchange(briefly_reverted_, nullptr);
+    world_.require(reverted == nullptr || !reverted->is(record.primary),
+                   "P6: {} won epoch {} just after it had been put back", record.primary.name,
+                   record.epoch);
+  }
   // Its clock may have lost the length of the outage, which only a time of day could tell it.
-  if (recovers) greatest_lead_ = Duration::min();
+  // A standby that recovers keeps its name.
+  if (recovers || (record.epoch != record_.epoch && record.reason == replica::kRecoveredReason))
+    greatest_lead_ = Duration::min();
   bool follows = record.epoch >= record_.epoch &&
                  (record_.epoch == 0 || recovers || record.primary == record_.primary ||
                   (record_.names(record.primary) && record.epoch > record_.epoch));
   // An operator may revive a standby that never heard of its eviction, and so of that epoch.
-  follows |= restores && record_.stands_by(record.primary);
+  follows |= restores && (record_.stands_by(record.primary) || given_up_.record() == record_);
   // A founder keeps its permit until it hears that it has won, which is before it releases
   // anything.
   const bool founds_again = record_.epoch == 1 && record.epoch == 1 && !has_released_after(0) &&
@@ -204,12 +213,7 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
   was_seated_ &= record.seats.size() == replica::kSeats;
   if (record_.backup && !record.backup && !recovers) check_reason(record);
   if (std::exchange(record_, record) != record) record_changed_at_ = world_.now();
-  for (const auto& host : world_.hosts) {
-    if (!exchanged || !host->is(record.primary)) continue;
-    on_ack(host->index());
-    timeouts_.at(host->index())[demoted_timeout_] = world_.now();
-    if (backup() != nullptr) granted_at_.at(host->index()).at(backup()->index()) = demoted_at_;
-  }
+  if (exchanged) on_exchange(record);
   if (primary_changed && !restores && primary() != nullptr) check_has_all(*primary());
   // A standby knows that it has a place, if it knew so before or was the primary.
   backup_knows_its_place_ = exchanged || (backup_knows_its_place_ && is_same_pair && !restores) ||
@@ -223,6 +227,16 @@ void Oracle::on_new_record(const replica::Record& record, bool restores) {
   }
 }
 
+void Oracle::on_exchange(const replica::Record& record) {
+  const Host* demoted = holder(record.backup.value());
+  for (const auto& host : world_.hosts) {
+    if (!host->is(record.primary)) continue;
+    on_ack(host->index());
+    timeouts_.at(host->index())[demoted_timeout_] = world_.now();
+    if (demoted != nullptr) granted_at_.at(host->index()).at(demoted->index()) = demoted_at_;
+  }
+}
+
 // The ledger would show most such losses too, but only at the end, and none of a mere ACK.
 void Oracle::check_has_all(const Host& winner) {
   for (const auto& [incarnation, stream] : streams_) {
@@ -232,6 +246,12 @@ void Oracle::check_has_all(const Host& winner) {
       world_.require(false, "P7: {} won epoch {} without {} that port {} was sent", winner.name(),
                      record_.epoch, part, stream.tuple.client_port);
   }
+}
+
+void Oracle::on_brief_revert(const Host& host) {
+  if (!is_protected() || (&host != primary() && &host != backup())) return;
+  world_.count("replicas that were put back by less than any echo shows");
+  briefly_reverted_ = &host;
 }
 
 void Oracle::on_upgrade(const replica::Record& record) {
@@ -268,12 +288,15 @@ void Oracle::on_revival() {
   world_.count("revivals of a state that could not be proved the latest");
   revived_in_epoch_ = record_.epoch;
   for (auto& [incarnation, stream] : streams_) stream.predates_revival = !stream.bytes.empty();
-  for (const auto& client : world_.clients) client->give_up();
+  for (const auto& client : world_.clients)
+    given_up_.record() ? client->expect_reset() : client->give_up();
   world_.issuer->forget_links();
 }
 
 void Oracle::before_discarding_state(const Host& host) {
+  if (is_reverted_briefly(host)) return holders_.before_loss(host);
   if (host.is_reverted() || world_.restarts->is_ordered()) return;
+  given_up_.before_discarding_state(host);
   const bool is_on_disks = world_.scenario.settings.stores && last_epoch_released_in_ > 0;
   // A joiner may have asked in vain just before a primary's last request put it in the record.
   const bool is_needed = primary() == &host || (backup() == &host && backup_knows_its_place_);
@@ -303,14 +326,15 @@ void Oracle::before_stopping(const Host& host) {
 
 void Oracle::on_frame(const Host& sender, Bytes bytes) {
   wire::Frame frame = wire::parse_frame(bytes).value_or(wire::Frame{});
-  check_lease(sender);
+  const bool is_given_up = given_up_.has(sender);
+  check_lease(sender, is_given_up ? given_up_.record().value() : record_);
   if (is_ping(bytes)) return;
+  if (is_given_up) return given_up_.on_frame(sender, bytes);
   bool is_current = sender.is(record_.primary) || sender.follows_in(record_.epoch);
   if (is_current) last_epoch_heard_ = record_.epoch;
   if (is_current || last_epoch_heard_ < record_.epoch) {
-    const Books& books = sender.books();
-    last_ledger_.assign(books.ledger.begin(),
-                        books.ledger.begin() + std::min<size_t>(books.entries, kMaxRequests));
+    const std::span<const LedgerEntry> ledger = sender.books().entered();
+    last_ledger_.assign(ledger.begin(), ledger.end());
   }
   if (frame.type == wire::kEtherTypeArp) return;
   if (is_current) last_epoch_released_in_ = record_.epoch;
@@ -327,6 +351,7 @@ void Oracle::on_frame(const Host& sender, Bytes bytes) {
 
 void Oracle::on_detour(const Host& backup, Bytes packet) {
   disturbed_at_ = world_.now();
+  if (given_up_.has(backup)) return;  // the primary's frame is judged
   const wire::Segment segment = wire::parse_packet(packet).value().segment;
   if (!segment.is_datagram()) check_segment(backup, segment);
 }
@@ -334,6 +359,7 @@ void Oracle::on_detour(const Host& backup, Bytes packet) {
 Term Oracle::begin_term() { return ++last_term_; }
 
 void Oracle::check_term(const Host& sender, Term term) {
+  if (given_up_.has(sender)) return;
   world_.require(term != kNoTerm, "P5: {} released when it was the other's turn", sender.name());
   if (term > last_term_heard_) {
     last_term_heard_ = term;
@@ -388,7 +414,7 @@ Duration Oracle::timeout_of(const Host& leader) {
   return asked.empty() ? Duration{} : asked.rbegin()->first;
 }
 
-void Oracle::check_lease(const Host& sender) {
+void Oracle::check_lease(const Host& sender, const replica::Record& record) {
   const replica::Settings& settings = world_.scenario.settings;
   auto within = [&](const std::optional<Time>& since, Duration length) {
     return since && world_.now() <= *since + length * 100 / (100 - kMaxDriftPercent);
@@ -400,13 +426,13 @@ void Oracle::check_lease(const Host& sender) {
       follows ? granted_at_.at(leader.index()).at(sender.index()) : echoed_at_.at(sender.index()),
       timeout_of(leader));
   bool by_arbiter = within(wrote_at_.at(leader.index()), kArbiterLeaseLasts);
-  bool alone = leader.is(record_.primary) && !record_.backup &&
-               (!follows || sender.follows_in(record_.epoch));
+  bool alone =
+      leader.is(record.primary) && !record.backup && (!follows || sender.follows_in(record.epoch));
   bool has_lease = alone ? by_arbiter && !settings.pause_when_alone && (by_peer || !follows)
                          : by_peer && (by_arbiter || !settings.pause_without_arbiter);
   world_.require(has_lease, "P5: {} spoke without a lease", sender.name());
   // What is left of its last lease lets it repeat what its successor has too, and nothing else.
-  if (!follows && !sender.is(record_.primary) && last_epoch_heard_ == record_.epoch) {
+  if (!follows && !sender.is(record.primary) && last_epoch_heard_ == record.epoch) {
     world_.count("frames from a primary whose successor had already spoken");
   }
 }

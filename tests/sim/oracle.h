@@ -9,6 +9,7 @@
 
 #include "protocol/environment/environment.h"
 #include "protocol/membership/record.h"
+#include "sim/given_up.h"
 #include "sim/guest.h"
 #include "sim/holders.h"
 #include "sim/holds.h"
@@ -17,9 +18,12 @@ namespace abreast::sim {
 
 class Oracle {
  public:
-  explicit Oracle(World& world) : world_(world), holds_(world.scheduler), holders_(world) {}
+  explicit Oracle(World& world)
+      : world_(world), holds_(world.scheduler), holders_(world), given_up_(world) {}
 
-  void on_founding(const replica::Secret& secret) { secret_ = secret; }
+  void on_founding(const replica::Secret& secret) {
+    former_secret_ = std::exchange(secret_, secret);
+  }
   void on_accept(wire::Incarnation incarnation, const wire::Tuple& tuple, wire::Sequence initial,
                  uint64_t server);
   void on_dial(wire::Incarnation incarnation, const wire::Tuple& tuple);
@@ -48,6 +52,7 @@ class Oracle {
   // If the places are then exchanged, both replicas have a lease of at most this long. The sender's
   // runs from now, and the other's from no later than the exchange.
   void on_demoted(Duration timeout);
+  void on_exchange(const replica::Record& record);
   // A heartbeat asks the backup to bear a silence this long.
   void on_timeout(size_t from, Duration timeout);
   void on_arbiter_write(const Host& host, bool of_latest_record);
@@ -61,6 +66,9 @@ class Oracle {
   // It `restores` if it counts more restorations than what it overwrote, if anything.
   void on_new_record(const replica::Record& record, bool restores);
   void on_revival();
+  // That replica has forgotten some of what the pair has released, so its partner must go on.
+  void on_brief_revert(const Host& host);
+  bool is_reverted_briefly(const Host& host) const { return briefly_reverted_ == &host; }
   void on_upgrade(const replica::Record& record);
   void on_stamp(const std::string& machine, Time stamp);
   void before_discarding_state(const Host& host);
@@ -78,6 +86,7 @@ class Oracle {
   OlderEnds& older_ends() { return older_ends_; }
   Holds& holds() { return holds_; }
   Holders& holders() { return holders_; }
+  GivenUp& given_up() { return given_up_; }
   // The server's own keepalive, which may well end its connection.
   void on_keepalive(wire::Incarnation incarnation) { kept_alive_.insert(incarnation); }
   bool has_revived() const { return revived_in_epoch_ != 0; }
@@ -143,7 +152,7 @@ class Oracle {
   void check_reason(const replica::Record& record);
   void check_timeout(Duration timeout);
   Duration timeout_of(const Host& leader);
-  void check_lease(const Host& sender);
+  void check_lease(const Host& sender, const replica::Record& record);
   void check_window_is_kept(Stream& stream, const wire::Segment& segment, uint8_t shift);
   void check_timestamp_never_falls(const wire::Segment& segment);
   void check_segment(const Host& sender, const wire::Segment& segment);
@@ -155,10 +164,13 @@ class Oracle {
   World& world_;
   Holds holds_;
   Holders holders_;
+  GivenUp given_up_;
   std::set<wire::Incarnation> kept_alive_;
   replica::Secret secret_{};
+  replica::Secret former_secret_{};
   replica::Record record_;
   bool backup_knows_its_place_ = false;
+  const Host* briefly_reverted_ = nullptr;  // in the record's epoch
   bool was_protected_ = false;
   bool was_seated_ = false;  // all three, since the founding or the last revival
   std::vector<LedgerEntry> last_ledger_;

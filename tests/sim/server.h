@@ -69,6 +69,9 @@ struct Advice {
 };
 
 struct Books {
+  std::span<const LedgerEntry> entered() const {
+    return std::span(ledger).first(std::min<size_t>(entries, kMaxRequests));
+  }
   Outcome execute(const Request& request, uint16_t chance);
   uint8_t answer_byte(const Outcome& outcome, size_t index) const;
 

@@ -4,7 +4,7 @@
 
 namespace abreast::replica {
 
-ReplicationStream::ReplicationStream(const Peer& peer, const Clocks& clocks, uint64_t checkpoint,
+ReplicationStream::ReplicationStream(Peer& peer, const Clocks& clocks, uint64_t checkpoint,
                                      uint64_t hash_key)
     : peer_(peer), clocks_(clocks), checkpoint_(checkpoint), input_(hash_key), reports_(hash_key) {}
 

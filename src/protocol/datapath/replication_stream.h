@@ -11,7 +11,7 @@ namespace abreast::replica {
 class ReplicationStream {
  public:
   // `peer` and `clocks` must outlive it. `checkpoint` is the one that the backup has: 0 for none.
-  ReplicationStream(const Peer& peer, const Clocks& clocks, uint64_t checkpoint, uint64_t hash_key);
+  ReplicationStream(Peer& peer, const Clocks& clocks, uint64_t checkpoint, uint64_t hash_key);
 
   void send_input(Bytes batch, Duration waited);
 
@@ -34,7 +34,7 @@ class ReplicationStream {
   template <typename List, typename Item>
   void send_in_parts(std::span<const Item> items);
 
-  const Peer& peer_;
+  Peer& peer_;
   const Clocks& clocks_;
   uint64_t checkpoint_;
   InputEncoder input_;

@@ -173,7 +173,7 @@ double Triage::excess_held_up() const {
 
 // One card may carry both the link and the clients, so after a silence of the partner's only an
 // answer that came well into it shows that the card works.
-bool Triage::lacks_gateways_answer() const {
+bool Triage::lacks_gateways_answer(bool is_strict) const {
   if (!partner_ || partner_->reaches_gateway == 0 || gateway_.is_behind_a_queue()) return false;
   // A backup that is heard, and only slow, shows that. And if a queue has cost the primary its
   // lease it has not been probing, and an answer would take as long as that queue.
@@ -181,7 +181,8 @@ bool Triage::lacks_gateways_answer() const {
   const ArpProbe* gateway = gateway_.gateway();
   if (gateway == nullptr) return !gateway_.hears_only_primary();
   const bool is_silent = clocks_.awake > partner_heard_at_ + settings_.peer_timeout;
-  return clocks_.awake > gateway->answer_arrived_at() + tuning::kAnswerIsEvidenceFor ||
+  return (is_strict &&
+          clocks_.awake > gateway->answer_arrived_at() + tuning::kAnswerIsEvidenceFor) ||
          (is_silent &&
           gateway->answer_arrived_at() < partner_heard_at_ + settings_.peer_timeout / 3);
 }
@@ -250,19 +251,21 @@ Duration Triage::ping_interval(bool has_lost_one) const {
   return has_lost_one && doubts_cards() ? tuning::kPingInDoubtEvery : Duration::max();
 }
 
-Triage::Grade Triage::grade() const {
-  const int missed = std::max(missed_in_silence(), cross_check_.pings_lost(in_touch_at_));
+Triage::Grade Triage::grade(bool is_strict) const {
+  const int on_their_way = is_strict ? 0 : 1;
+  const int missed =
+      std::max(missed_in_silence() - on_their_way, cross_check_.pings_lost(in_touch_at_));
   if (is_ailing() || missed >= tuning::kSuspectLoss || has_runaway_ || is_lossy_ || loses_ip_ ||
-      lacks_gateways_answer() || excess_held_up() >= tuning::kSickHeldUp) {
+      lacks_gateways_answer(is_strict) || excess_held_up() >= tuning::kSickHeldUp) {
     return Grade::kSick;
   }
   const bool has_missed = loss_ > 0 || gateway_.has_just_missed_a_probe();
   const bool loses_more = has_missed && partner_ && partner_->reaches_gateway != 0 &&
                           partner_->loss <= loss_ && !gateway_.is_behind_a_queue();
   const bool has_worse_card = card_is_slower() || card_loses_more() || doubts_ip_;
-  const bool makes_way = health_ == Health::kLeftOutOnTrial && verdict_since_ &&
-                         clocks_.now < left_out_at_ + tuning::kTroubleRecursWithin;
-  return missed > 0 || makes_way || loses_more || has_worse_card ||
+  const bool is_on_trial = health_ == Health::kLeftOutOnTrial && verdict_since_ &&
+                           clocks_.now < left_out_at_ + tuning::kTroubleRecursWithin;
+  return missed > 0 || is_on_trial || loses_more || has_worse_card ||
                  excess_held_up() >= tuning::kDoubtfulHeldUp
              ? Grade::kDoubtful
              : Grade::kWell;
@@ -283,6 +286,12 @@ bool Triage::may_put_out() {
 void Triage::never_mind() {
   wanted_since_.reset();
   is_cleared_ = false;
+}
+
+bool Triage::makes_way() const {
+  const bool has_sought =
+      wanted_since_ && !is_cleared_ && clocks_.now > *wanted_since_ + tuning::kAnswerIsEvidenceFor;
+  return health_ != Health::kHealthy || guest_stands_still() || grade(has_sought) != Grade::kWell;
 }
 
 bool Triage::partner_stutters() const { return -excess_held_up() >= tuning::kSickHeldUp; }

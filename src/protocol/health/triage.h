@@ -108,6 +108,8 @@ class Triage {
   // Once true it stays so, until never_mind().
   bool may_put_out();
   void never_mind();
+  // There is evidence against this replica, and not just a lack of fresh evidence for it.
+  bool makes_way() const;
   // Then the gateway must be probed and its answers read, whatever else is going on.
   bool seeks_evidence() const { return wanted_since_.has_value(); }
 
@@ -145,8 +147,9 @@ class Triage {
   bool is_ailing() const {
     return health_ != Health::kHealthy && health_ != Health::kLeftOutOnTrial;
   }
-  Grade grade() const;
-  bool lacks_gateways_answer() const;
+  // Unless `is_strict`, the gateway's last answer may be old, and one may be on its way.
+  Grade grade(bool is_strict = true) const;
+  bool lacks_gateways_answer(bool is_strict) const;
   int missed_in_silence() const;
   bool doubts_cards() const {
     return clocks_.awake < cards_doubted_at_ + tuning::kCardsAreCheckedFor;

@@ -15,8 +15,10 @@ Peer::Peer(LinkPort& link, const Clocks& clocks, const Settings& settings, uint6
       has_had_cut_(member_.has_value()),
       heard_at_(clocks.awake) {}
 
-void Peer::send(uint64_t checkpoint, Body body) const {
-  if (!lost_) send_message(link_, {epoch_, checkpoint, std::move(body)});
+void Peer::send(uint64_t checkpoint, Body body) {
+  if (lost_) return;
+  if (const auto* reports = std::get_if<Reports>(&body)) reported_.add(reports->bytes);
+  send_message(link_, {epoch_, checkpoint, std::move(body)});
 }
 
 bool Peer::on_hello(const Hello& hello, const Member& self) {

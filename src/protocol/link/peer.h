@@ -4,6 +4,7 @@
 #include "protocol/environment/clocks.h"
 #include "protocol/flow/round_trip.h"
 #include "protocol/link/messages.h"
+#include "protocol/seats/reported_output.h"
 
 namespace abreast::replica {
 
@@ -17,7 +18,8 @@ class Peer {
   uint64_t epoch() const { return epoch_; }
   // Known once it has said hello.
   const std::optional<Member>& member() const { return member_; }
-  void send(uint64_t checkpoint, Body body) const;
+  void send(uint64_t checkpoint, Body body);
+  const ReportedOutput& reported() const { return reported_; }
 
   bool on_hello(const Hello& hello, const Member& self);
   void on_ack(const HeartbeatAck& ack);
@@ -29,7 +31,11 @@ class Peer {
     own_forbearance_ = own;
   }
   // It is taking over, and its lease is void. Should it fail to, it will be dropped as silent.
-  void withdraw() { lease_until_ = Time::min(); }
+  void withdraw() {
+    lease_until_ = Time::min();
+    has_withdrawn_ = true;
+  }
+  bool has_withdrawn() const { return has_withdrawn_; }
   // It has gone for good, though the record may name it still.
   void lose(const std::string& reason);
   void lose_guest();
@@ -85,6 +91,8 @@ class Peer {
   std::optional<Member> member_;
   bool has_had_cut_;
   std::optional<std::string> lost_;  // why, as the record will say
+  bool has_withdrawn_ = false;
+  ReportedOutput reported_;
   HeartbeatAck last_ack_;
   RoundTrip round_trip_;
   Time lease_until_ = Time::min();

@@ -4,9 +4,11 @@
 
 namespace abreast::replica {
 
+// Other epochs may begin before a revival's first checkpoint, and each has a reason of its own.
 bool is_revival(const StoredState& state, const Record& record) {
   return state.is_archive ||
-         (record.reason == kRevivedReason && state.position.restoration < record.restoration);
+         state.position.restoration <
+             (record.reason == kRevivedReason ? record.restoration : record.revived_in);
 }
 
 // A record without seats goes by its list of disks, each of which had synced every answer.

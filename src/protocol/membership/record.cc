@@ -101,6 +101,7 @@ void to_json(nlohmann::json& json, const Record& record) {
   if (record.revision != 0) json["revision"] = record.revision;
   if (record.serves_alone) json["serves_alone"] = true;
   if (record.fork != Fork{}) json["fork"] = record.fork;
+  if (record.revived_in != 0) json["revived_in"] = record.revived_in;
   if (record.restarts != 0) json["restarts"] = record.restarts;
   if (record.standby) json["standby"] = {{"member", *record.standby}};
 }
@@ -118,6 +119,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   record.revision = json.value("revision", json.value("disks_changed", uint64_t{0}));
   record.serves_alone = json.value("serves_alone", false);
   record.fork = json.value("fork", Fork{});
+  record.revived_in = json.value("revived_in", uint64_t{0});
   record.restarts = json.value("restarts", uint64_t{0});
   if (json.contains("standby")) record.standby = json.at("standby").at("member").get<Member>();
 }

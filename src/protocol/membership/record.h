@@ -84,6 +84,7 @@ struct Record {
   uint64_t revision = 0;      // counts the changes within the epoch, which only its primary makes
   bool serves_alone = false;  // on an operator's word, until a second seat counts
   Fork fork{};                // the last in its history
+  uint64_t revived_in = 0;    // the restoration in which a machine last went on as a revival
 
   store::Term term() const { return {lineage, restoration, epoch}; }
   bool stands_by(const Member& member) const { return standby == member; }

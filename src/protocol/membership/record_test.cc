@@ -95,6 +95,15 @@ TEST_F(WithoutSilent, BothHoldersComeBackAsFromAnyPowerCut) {
   EXPECT_THAT(next.holders(), ElementsAre(Key("a"), Key("b")));
 }
 
+TEST_F(WithoutSilent, KeepsARevivalThatHasNoCheckpointYet) {
+  record.restoration = record.revived_in = 1;
+  record.reason = kRestartedReason;
+  record = decode_record(encode_record(record)).value();
+  EXPECT_TRUE(is_revival({"a", {0, 2, 10}}, record));
+  EXPECT_FALSE(is_revival({"a", {1, 3, 1}}, record));
+  EXPECT_EQ(Revival({record}, witnesses).without_silent().reason, kRevivedReason);
+}
+
 TEST_F(WithoutSilent, IsRefusedIfTheSilentSeatWasKeepingCommits) {
   record.seats.back().keeps = true;
   EXPECT_FALSE(is_allowed());

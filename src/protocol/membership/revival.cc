@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/membership/history.h"
+#include "protocol/membership/latest_state.h"
 
 namespace abreast::replica {
 
@@ -68,10 +69,8 @@ bool Revival::lacks_only_bystanders() const {
 
 Record Revival::without_silent() const {
   Record record = revived();
-  const bool was_revival =
-      latest_.value().reason == kRevivedReason &&
-      furthest()->recoverable.value().position.restoration < latest_->restoration;
-  if (!was_revival) record.reason = kRecoveredReason;
+  if (!is_revival({.position = furthest()->recoverable.value().position}, latest_.value()))
+    record.reason = kRecoveredReason;
   return record;
 }
 

@@ -119,6 +119,8 @@ bool Backup::on_stream(const Message& message) {
   if (const auto* facts = std::get_if<BatchFacts>(&message.body))
     return input_log_.on_facts(*facts);
   if (const auto* reports = std::get_if<Reports>(&message.body)) {
+    reported_to_it_ = reported_to_it_.after(reports->bytes);
+    if (replica_.egress.has_lease()) may_have_released_ = reported_to_it_;
     // Output counts only against the guest that the checkpoint before it makes.
     return message.checkpoint == installer_.last_cut() && releaser_.on_primarys(*reports);
   }

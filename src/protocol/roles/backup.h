@@ -36,6 +36,7 @@ class Backup : public Role, private lockstep::Outlet {
   void on_feed_up() override;
   void on_link_down(const std::string& reason) override;
   bool on_message(const Message& message) override;
+  void stand(Standing& standing) const override;
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   bool prepare_to_revive() override;
   Obstacle obstacle() const override;
@@ -174,6 +175,8 @@ class Backup : public Role, private lockstep::Outlet {
   CopierWatch copier_;
 
   Time heard_at_;
+  OutputMark reported_to_it_;
+  OutputMark may_have_released_;  // that, when it last had a lease
   Time bears_silence_until_ =
       heard_at_ + replica_.settings.joiner_timeout();  // both by the awake clock
   Duration forbearance_{};                             // see Triage

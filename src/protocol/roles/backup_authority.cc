@@ -35,12 +35,20 @@ void Backup::keep_authority() {
   if (replica_.session->swapping() && !paused()) promote_table();
 }
 
+// The seat may have heard of a later record than this role has, whose primary had another link.
+void Backup::stand(Standing& standing) const {
+  const Record& latest = replica_.seats.record().value();
+  if (latest.term() == term_ && latest.backup == replica_.self)
+    standing.released = may_have_released_;
+}
+
 void Backup::take_lease(const Heartbeat& heartbeat) {
   if (heartbeat.lease_ms == 0) {
     replica_.egress.silence();
   } else {
     Time acked_at = std::clamp(Time(Duration(heartbeat.ack_sent_ns)), Time{}, replica_.clocks.now);
     replica_.egress.set_lease(acked_at + heartbeat.lease_ms * 1ms);
+    may_have_released_ = reported_to_it_;
   }
 }
 

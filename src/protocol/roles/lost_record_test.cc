@@ -395,6 +395,33 @@ TEST_F(RevertedMachineTest, LonePrimaryGivesNoAnswerAtAll) {
   EXPECT_THAT(pair.machine('A').status().note, HasSubstr("has been put back"));
 }
 
+// The same by a few milliseconds, in which no round need have risen.
+class BrieflyRevertedMachineTest : public testing::TestWithParam<char> {};
+
+TEST_P(BrieflyRevertedMachineTest, ItsPartnerGoesOnWithTheLastAnswer) {
+  const char reverted = GetParam();
+  const char partner = reverted == 'A' ? 'B' : 'A';
+  for (Duration phase{}; phase < 2 * kWordEvery; phase += 1ms) {
+    SCOPED_TRACE(phase / 1ms);
+    support::ScriptedPair past;
+    support::ScriptedPair pair;
+    support::Client* client = nullptr;
+    for (support::ScriptedPair* each : {&past, &pair}) {
+      ASSERT_TRUE(each->run_until_protected());
+      client = &each->connect();
+      each->run(phase);
+    }
+    ASSERT_EQ(pair.ask(*client, "late"), "late");
+    pair.revert(reverted, past);
+    // Only the one that was put back notices at once that the link is broken.
+    pair.machine(reverted).node().on_link_down("it was reset");
+    pair.run(1s);
+    ASSERT_EQ(pair.ask(*client, "?"), std::string(1, partner));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EitherReplica, BrieflyRevertedMachineTest, testing::Values('A', 'B'));
+
 class LeavingKeeperTest : public support::PairFixture {};
 
 TEST_F(LeavingKeeperTest, StaysWithTheLastCopyThoughThePrimaryDies) {

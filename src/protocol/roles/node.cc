@@ -79,8 +79,12 @@ void Node::keep_seat() {
   Seats& seats = replica_.seats;
   if (!seats.is_due()) return;
   std::optional<ArbiterSession>& session = replica_.session;
-  if (seats.take_gone_back() && session) session->note_gone_back();
+  const auto heed_going_back = [&] {
+    if (seats.take_gone_back() && session) session->note_gone_back();
+  };
+  heed_going_back();
   seats.advance(standing());
+  heed_going_back();
   if (!session) return;
   session->follow_seats();
   note_history();

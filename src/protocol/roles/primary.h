@@ -43,6 +43,7 @@ class Primary : public Role {
   void on_image(ImageEvent event, uint64_t checkpoint) override;
   void on_testimony(const Testimony& testimony) override;
   void testify(Testimony& own) const override { own.is_deaf = !is_listening_; }
+  void stand(Standing& standing) const override;
   bool prepare_to_revive() override;
   bool request_checkpoint(Overwrite overwrite) override;
   bool give(const wire::Order& order) override;

@@ -48,6 +48,14 @@ Time Primary::grant_until() const {
   return std::min(arbiter_allows_until(), replica_.clocks.now + controller_.longest_lease());
 }
 
+// A backup whose withdrawal has come over the link has not been put back, or that would have
+// broken.
+void Primary::stand(Standing& standing) const {
+  standing.yields = is_demoted() || (peer_ && peer_->has_withdrawn()) || triage_.makes_way() ||
+                    session_.answer_is_overdue(replica_.settings.peer_timeout / 2);
+  if (peer_ && peer_->member() == session_.record().backup) standing.reported = &peer_->reported();
+}
+
 void Primary::keep_session() {
   if (session_.swapping()) return;
   const Record& record = session_.record();

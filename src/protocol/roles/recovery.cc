@@ -633,6 +633,7 @@ Record Recovery::claimed() const {
   next.backup.reset();
   next.standby.reset();
   next.reason = is_revival() ? kRevivedReason : kRecoveredReason;
+  if (is_revival()) next.revived_in = next.restoration;
   if (is_revival() && next.seats.empty())
     next.fork = {.incarnation = next.primary.incarnation, .least_commit = source_.value().position};
   if (is_restart_) next.reason = kRestartedReason;
@@ -683,6 +684,8 @@ void Recovery::win() {
   const store::Mark& mark = source_.value().mark;
   take_up_checkpoint();
   if (is_restart_) {
+    // The new server needs none of the rest that a Primary does for a revival.
+    if (is_revival()) environment.random_bytes(replica_.secret);
     environment.seed_guest();
     replica_.crash_trial.dismiss();
   } else if (replay_.value().is_empty()) {

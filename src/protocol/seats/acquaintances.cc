@@ -41,8 +41,10 @@ Acquaintances::News Acquaintances::on_word(Word word, bool is_understood) {
     return is_new_life ? News::kNewLife : News::kNothing;
   round_ = std::max(round_, word.heard.round + 1);
   if (std::exchange(one.reached_at, reached_at) < reached_at) one.heard_at = clocks_.awake;
-  if (!one.word || one.word->stance.claim.claimant != word.stance.claim.claimant)
+  if (!one.word || one.word->stance.claim.claimant != word.stance.claim.claimant) {
     one.claiming_since = clocks_.awake;
+    one.claim_heard_at = clocks_.now;
+  }
   if (one.word && one.word->stance.record.lineage != word.stance.record.lineage)
     one.first_commit.reset();
   if (!one.first_commit && word.stance.is_undecided == 0)

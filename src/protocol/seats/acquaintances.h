@@ -18,6 +18,7 @@ struct Acquaintance {
   Time heard_at{};                // by the awake clock: when that came, or this entry was made
   Time reached_at = Time::min();  // when the word that it echoes was sent
   Time claiming_since{};          // by the awake clock
+  Time claim_heard_at{};          // the same moment, by the clock of `reached_at`
   Echo to_echo;                   // of its latest word, whether or not that counted
   Stamp record;                   // likewise
   Time called_at{};               // likewise, by the awake clock

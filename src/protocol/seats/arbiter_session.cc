@@ -327,6 +327,9 @@ Record ArbiterSession::forked(const std::string& reason) const {
   const Stock& own = seats_.own_word().stock;
   Record next = with_only(self_, reason);
   next.fork = {state_, self_.incarnation, own.floor <= state_ ? own.floor : own.log};
+  // No seat has been taken since its last fork, so the others' states are still from before that.
+  if (record_.seats.size() == 1 && record_.fork.incarnation == self_.incarnation)
+    next.fork.state = record_.fork.state;
   return next;
 }
 

@@ -77,6 +77,11 @@ class ArbiterSession {
   // Call this while a swap may soon be wanted. It counts as such a call, and holds back other
   // writes.
   void prepare_to_swap();
+  // That answer has been awaited for `patience` longer than two round trips.
+  bool answer_is_overdue(Duration patience) const {
+    return wanted_since_ && shown_at_ < *wanted_since_ &&
+           clocks_.now > *wanted_since_ + 2 * round_trip_ + patience;
+  }
   void never_mind() { wanted_since_.reset(); }
 
   // Tries until the outcome is known. Then record() is `next`, or whatever won instead. If `next`

@@ -46,6 +46,7 @@ void Seats::on_message(Bytes message) {
     if (const std::optional<Record> record = decode_record(word->record)) learn(*record);
   }
   if (theirs.lineage == stamp_.lineage) floor_ = std::max(floor_, word->stock.floor);
+  owes_word_ |= word->stance.awaits_backup != 0 && own_.stance.place == Place::kBackup;
   const Acquaintances::News news =
       acquaintances_.on_word(std::move(*word), !theirs.is_later_than(stamp_));
   has_news_ |= news != Acquaintances::News::kNothing;
@@ -147,6 +148,7 @@ void Seats::advance(const Standing& standing) {
   compose(standing);
   if (record_ && is_open_) {
     take_seat();
+    pass_on_released();
     vote();
     pursue_claim();
     keep_oath();
@@ -235,6 +237,7 @@ void Seats::compose(const Standing& standing) {
   stance.claim_has_vote = claim_ == Claim::kPromising || claim_ == Claim::kWon;
   stance.stores = settings_.stores;
   stance.is_leaving = standing.is_leaving;
+  stance.yields = standing.yields;
   stance.hears_replica = record_ && !replica::primary_is_lost(table());
   stance.hears_standby = record_ && table().holder_of(Place::kStandby) != nullptr;
   // A pair without disks releases what no commit has, once the primary has heard its backup.
@@ -310,6 +313,29 @@ void Seats::take_seat() {
   swear(inherited->promised);
 }
 
+// The link may be cut, so the backup's mark also comes by way of the third seat.
+void Seats::pass_on_released() {
+  const Table now = table();
+  const Word* primary = now.holder_of(Place::kPrimary);
+  const bool is_asked =
+      record_->backup && primary != nullptr && primary->stance.claim.claimant != 0;
+  OutputMark mark = standing_.released;
+  own_.stance.awaits_backup = 0;
+  for (const auto& [address, each] : acquaintances_.all()) {
+    const Word* word = is_asked ? now.in_step(&each) : nullptr;
+    if (word == nullptr) continue;
+    if (word == primary) own_.stance.awaits_backup = awaits_backups_word(now, each);
+    const bool is_source = primary == &own_ || word->name == record_->backup->name;
+    if (is_source && word->stock.released.messages > mark.messages) mark = word->stock.released;
+  }
+  if (standing_.reported != nullptr && !standing_.reported->has(mark)) {
+    environment_.log("The backup has had output of this machine's that it doesn't remember.");
+    mark = {};
+    go_back();
+  }
+  owes_word_ |= std::exchange(own_.stock.released, mark) != mark && is_asked;
+}
+
 // The primary is asked first, so that it stays if only the pair's link has failed.
 void Seats::vote() {
   const Word* chosen = nullptr;
@@ -380,6 +406,7 @@ Record Seats::claimed(Record next) const {
   next.restoration = own_.stance.claim.restoration;
   next.epoch = own_.stance.claim.epoch;
   next.revision = 0;
+  if (authority_ == Authority::kRevival) next.revived_in = next.restoration;
   next.seats = record_.value().seats;
   if (!next.backup) {
     for (Seat& seat : next.seats) seat.keeps = seat.id == voters_seat_;

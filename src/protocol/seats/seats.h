@@ -24,6 +24,9 @@ struct Standing {
   store::Position log;
   store::Position guest;
   store::Position offer;
+  bool yields = false;
+  OutputMark released;                       // the backup's
+  const ReportedOutput* reported = nullptr;  // the primary's. It need last only through advance()
 };
 
 struct OtherSeat {
@@ -140,6 +143,7 @@ class Seats {
   void keep_oath();
   void resign();
   void take_seat();
+  void pass_on_released();
   void vote();
   void begin_claim(const store::Position& state, Authority authority);
   void pursue_claim();

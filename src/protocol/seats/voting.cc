@@ -7,6 +7,38 @@ namespace {
 
 // A replica is a party to the dispute, so it leaves the choice to the third seat for this long.
 constexpr Duration kThirdChoosesWithin = 150ms;
+// Each takeover from a dead primary waits for this. Two living seats' words can be 40 ms apart.
+constexpr Duration kPartnerIsSilentAfter = 5 * kWordEvery / 2;
+// A sound primary has borne the longest silence of its backup's by then, and made its claim.
+constexpr Duration kPartnerHasItsSayWithin = 700ms;
+
+// Of a replica of the record's epoch, which may be this machine. Null if it has lost that place.
+const Word* word_of_partner(const Table& table, const Member& partner) {
+  const Acquaintance* one = table.acquaintances.named(partner.name);
+  const bool speaks =
+      one != nullptr && table.acquaintances.silence_of(*one) < kPartnerIsSilentAfter;
+  const Word* word = partner.name == table.own.name ? &table.own : speaks ? &*one->word : nullptr;
+  return word != nullptr && word->stance.place >= Place::kJoiner &&
+                 word->stance.record.shares_epoch_with(table.own.stance.record)
+             ? word
+             : nullptr;
+}
+
+// Either replica of a pair may have been put back a moment ago, which only the other can make up
+// for. Nothing shows what a backup has released and forgotten, so a primary that is well goes
+// first.
+bool partner_has_say(const Table& table, const Acquaintance& claimant) {
+  const Record& record = table.record;
+  const Word& word = claimant.word.value();
+  if (!record.backup || !word.stance.is_replica()) return false;
+  if (word.stance.place == Place::kBackup) {
+    const Word* primary = word_of_partner(table, record.primary);
+    return primary != nullptr && primary->stance.yields == 0 && primary->stance.claim_has_vote == 0;
+  }
+  const Word* backup = word_of_partner(table, *record.backup);
+  return backup != nullptr && (awaits_backups_word(table, claimant) ||
+                               word.stock.released.messages < backup->stock.released.messages);
+}
 
 bool is_safe(const Table& table, const Stance& theirs) {
   const Stance& ours = table.own.stance;
@@ -115,6 +147,12 @@ uint64_t first_free_epoch(const Table& table, uint64_t claimant) {
   return first;
 }
 
+bool awaits_backups_word(const Table& table, const Acquaintance& primary) {
+  const Member& backup = table.record.backup.value();
+  return backup.name != table.own.name && word_of_partner(table, backup) != nullptr &&
+         table.acquaintances.named(backup.name)->reached_at < primary.claim_heard_at;
+}
+
 bool may_vote_for(const Table& table, const Acquaintance& claimant, Duration claim_age,
                   Duration promise_age) {
   const Word* word = table.in_step(&claimant);
@@ -122,6 +160,7 @@ bool may_vote_for(const Table& table, const Acquaintance& claimant, Duration cla
     return false;
   if (!word->stance.is_replica() && !primary_is_lost(table)) return false;
   if (rival_has_turn(table, *word, promise_age)) return false;
+  if (claim_age < kPartnerHasItsSayWithin && partner_has_say(table, claimant)) return false;
   const Stance& ours = table.own.stance;
   const bool is_claiming = ours.claim.claimant != 0;
   if ((ours.is_replica() || is_claiming) && claim_age < kThirdChoosesWithin &&

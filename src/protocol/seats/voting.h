@@ -6,7 +6,8 @@
 //   been cleared. Two seats hold each commit that is, so that state has all that clients were told.
 // - A seat can't tell whether its disk has been put back. So after a start it takes no part until
 //   it has heard those that would know.
-// The rest only chooses well between rivals.
+// The rest only chooses well between rivals. That includes a replica which has been put back with
+// its memory by too little for an echo to show it: journal/a-vote-waits-for-the-partner.md
 #pragma once
 
 #include "protocol/seats/table.h"
@@ -28,6 +29,8 @@ bool replicas_are_outrun(const Table& table);
 // The least epoch that no seat is known to have promised to anybody but that claimant.
 uint64_t first_free_epoch(const Table& table, uint64_t claimant);
 
+// That primary claims an epoch. Its backup is heard, but has not spoken since this seat knew that.
+bool awaits_backups_word(const Table& table, const Acquaintance& primary);
 // `promise_age` is the time since this seat last promised an epoch.
 bool may_vote_for(const Table& table, const Acquaintance& claimant, Duration claim_age,
                   Duration promise_age);

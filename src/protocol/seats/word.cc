@@ -18,6 +18,7 @@ struct Head {
   store::Position log;
   store::Position guest;
   store::Position offer;
+  OutputMark released;
 };
 
 void append_text(Buffer& bytes, const std::string& text) {
@@ -44,7 +45,7 @@ Buffer encode_word(const Word& word) {
   Buffer bytes;
   bytes.reserve(2 * sizeof(Head) + word.record.size());
   append(bytes, bytes_of(Head{kVersion, word.service_address, word.own, word.heard, word.stance,
-                              stock.floor, stock.log, stock.guest, stock.offer}));
+                              stock.floor, stock.log, stock.guest, stock.offer, stock.released}));
   store::append_holding(bytes, stock.tail);
   for (const std::string* text : {&word.name, &word.address, &word.record})
     append_text(bytes, *text);
@@ -63,7 +64,8 @@ std::optional<Word> decode_word(Bytes bytes) {
             .own = head->own,
             .heard = head->heard,
             .stance = head->stance,
-            .stock = {head->floor, head->log, head->guest, head->offer, std::move(*tail)}};
+            .stock = {head->floor, head->log, head->guest, head->offer, std::move(*tail),
+                      head->released}};
   for (std::string* text : {&word.name, &word.address, &word.record}) {
     if (!take_text(reader, *text)) return std::nullopt;
   }

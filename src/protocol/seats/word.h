@@ -3,9 +3,8 @@
 // epoch, and a vote is one that shows the promise of it.
 #pragma once
 
-#include <array>
-
 #include "protocol/membership/record.h"
+#include "protocol/seats/reported_output.h"
 #include "protocol/store/holding.h"
 
 namespace abreast::replica {
@@ -85,7 +84,8 @@ struct Stance {
   uint8_t doubts_arbiter = 0;  // it has seen that go back, and no seat has backed it since
   uint8_t is_outrun = 0;       // the arbiter has had far more writes than it remembers
   uint8_t hears_standby = 0;
-  std::array<uint8_t, 2> unused{};
+  uint8_t yields = 0;         // a primary that has nothing against its backup's taking over
+  uint8_t awaits_backup = 0;  // a word of that one's, before it votes for the primary
 };
 
 // What it holds. A position of zeros is nothing.
@@ -98,6 +98,9 @@ struct Stock {
   store::Position guest;  // if that may have released output which no commit has
   store::Position offer;  // the state that it could bring back, if the service is down
   store::Holding tail;
+  // The backup may have released so much. While the primary claims an epoch, the third seat passes
+  // that on, and the primary repeats it if it has reported just that.
+  OutputMark released;
 };
 
 // Shows a machine which of its words has been heard.
