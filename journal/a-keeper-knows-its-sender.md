@@ -53,5 +53,5 @@ A commit is named here by its batch and its stamp, which the table above turned 
 
 ## What is left
 
-- **A replica of a pair** that is back before its partner has gone on without it, which is about 200 ms. Only the partner could tell, and the third seat votes without waiting for that one, since it may be dead. To close this, the words would need a digest of the link, and each vote a round trip more.
+- **A replica of a pair** that is back before its partner has gone on without it. [A vote now waits for that partner](a-vote-waits-for-the-partner.md).
 - **Both replicas' disks are slow at the moment of the snapshot,** the primary's so that it leaves commits out, and a tail is later anchored among those. The earliest commit of that reach may then be from after the revert, and still have the anchor in its descent. It takes faults on two machines.

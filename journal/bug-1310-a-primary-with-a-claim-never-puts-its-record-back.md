@@ -9,8 +9,8 @@ The cure for that is a new epoch, but a primary began none until its write had a
 
 The script had failed so with 2 of 215 seeds. Those two now pass, and none of 300 more fails so.
 
-**Open.** With about one seed in twelve the same script ends in another complaint: after some twenty switchovers and pauses, the guest's monotonic clock has lost 140 to 310 ms. That was not traced.
+A second complaint of that script, about the guest's clock, [was the oracle's mistake](a-review-of-five-tests.md).
 
-**Test.** [record_lost_beside_a_claim](../tests/sim/scripts/record_lost_beside_a_claim/1.script), whose mark now covers only the clock.
+**Test.** [record_lost_beside_a_claim](../tests/sim/scripts/record_lost_beside_a_claim/1.script).
 
 Found by: a seed of the gate.

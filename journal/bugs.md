@@ -478,5 +478,5 @@ Those that are open are also in [the README's known issues](../docs/known-issues
 | 1215 | [A backup's estimate of the service's clock ran ahead](bug-1215-a-backups-clock-ran-ahead.md) | **open**, wholly or in part |
 | 1300 | [A seat that was never taken stops a takeover](bug-1300-a-seat-that-was-never-taken-stops-a-takeover.md) | fixed |
 | 1301 | [A standby that has lost its seat can't bring the service back](bug-1301-a-standby-that-lost-its-seat-cannot-recover.md) | fixed |
-| 1310 | [A primary that has begun a claim never puts its record back](bug-1310-a-primary-with-a-claim-never-puts-its-record-back.md) | **open**, wholly or in part |
-| 1311 | [A revival at a forked etcd leaves two primaries](bug-1311-a-revival-at-a-forked-etcd-leaves-two-primaries.md) | **open**, wholly or in part |
+| 1310 | [A primary that has begun a claim never puts its record back](bug-1310-a-primary-with-a-claim-never-puts-its-record-back.md) | fixed |
+| 1311 | [A revival at a forked etcd leaves two primaries](bug-1311-a-revival-at-a-forked-etcd-leaves-two-primaries.md) | fixed |

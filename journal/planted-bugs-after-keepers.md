@@ -37,7 +37,7 @@ The seven aims that had lost their bugs became tests. `nobody_is_left_to_tell` a
 
 ## What fresh seeds found last
 
-None of these is fixed.
+None of these was fixed then. The failure of P2 [has been traced since](a-revival-outlasts-its-epoch.md).
 
 | run | what the trace shows |
 |---|---|
