@@ -19,6 +19,7 @@ abreast_library(cli
     mount_command.cc
     orders.cc
     overlay_command.cc
+    points_command.cc
     restart_command.cc
     restore_command.cc
     restore_record_command.cc

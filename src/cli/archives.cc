@@ -8,6 +8,11 @@
 
 namespace abreast::cli {
 
+void demand_storage(const config::Config& config) {
+  if (!config.storage.is_on())
+    throw Error("This command needs storage, which this machine's file turns off. See storage.md.");
+}
+
 CLI::App* add_archive_command(CLI::App& app, const char* name, const char* help,
                               const ArchiveAction& action) {
   auto target = std::make_shared<Target>();
@@ -18,8 +23,7 @@ CLI::App* add_archive_command(CLI::App& app, const char* name, const char* help,
   return command->callback([=] {
     or_throw(prctl(PR_SET_DUMPABLE, 0), "forbid core dumps");  // the image passes through it
     const config::Config config = target->load();
-    if (!config.storage.is_on())
-      throw Error("An archive needs storage, which this machine's file turns off. See storage.md.");
+    demand_storage(config);
     action(config, std::filesystem::absolute(*archive));
   });
 }

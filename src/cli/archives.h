@@ -1,4 +1,4 @@
-// What `abreast save` and `abreast restore` share.
+// What the commands share that read a stored state.
 #pragma once
 
 #include "cli/command.h"
@@ -6,6 +6,9 @@
 #include "protocol/store/archive.h"
 
 namespace abreast::cli {
+
+// Throws Error if this machine has none.
+void demand_storage(const config::Config& config);
 
 using ArchiveAction = std::function<void(const config::Config&, const config::Path& archive)>;
 

@@ -56,6 +56,7 @@ void add_limits_command(CLI::App& app);
 void add_miscompares_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_overlay_command(CLI::App& app);
+void add_points_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
 void add_restore_record_command(CLI::App& app);
 void add_run_command(CLI::App& app);

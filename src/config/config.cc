@@ -34,7 +34,7 @@ constexpr Duration kTouchIntervalInFleet = 2s;
 
 void read_keys(Document& file, Config& config) {
   auto& [machine, fleet, service, outbound, link, arbiter, guest, checkpoint, timing, debug,
-         overlay, http, storage, limits] = config;
+         overlay, http, storage, probe, limits] = config;
 
   file.required("machine.name").name(machine.name, kMaxMachineNameBytes);
   file.optional("machine.host").name(machine.host, HOST_NAME_MAX);
@@ -132,6 +132,10 @@ void read_keys(Document& file, Config& config) {
   file.optional("storage.folder").path(storage.folder);
   if (Key room = file.optional("storage.keeper_mib"); room.present())
     room.number(storage.keeper_mib.emplace(), 1, kAllMemoryMib);
+  file.optional("storage.point_every_s").duration(storage.point_every, 1s, 86'400s);
+  file.optional("storage.points_hours").duration(storage.points_age, 0h, 8760h);
+  if (Key room = file.optional("storage.points_mib"); room.present())
+    room.number(storage.points_mib.emplace(), 1, SIZE_MAX >> 21);
   file.optional("storage.key_file").path(storage.key_file);
   file.optional("storage.key_credential").name(storage.key_credential, kMaxNameBytes);
   file.optional("storage.key_command").command(storage.key_command);

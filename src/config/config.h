@@ -239,6 +239,10 @@ struct Storage {
   // backup's disk. Turn it on if that code draws nothing that changes an answer.
   // journal/the-input-log.md
   bool log_unread_code = false;
+  // Restore points: see docs/going-back.md.
+  Duration point_every = 5min;
+  Duration points_age = 24h;         // the greatest. With none, there are no points
+  std::optional<size_t> points_mib;  // by default a quarter of the disk
   Path key_file;
   std::string key_credential;  // the name of one that systemd passes
   std::vector<std::string> key_command;
@@ -267,6 +271,13 @@ struct Http {
   std::optional<SocketAddress> address;  // by default, the first free of a few ports on loopback
 };
 
+// The operator's own test of whether the server works.
+struct Probe {
+  std::vector<std::string> command;  // or none
+  Duration every = 10s;
+  Duration timeout = 5s;
+};
+
 struct Debug {
   // Writes the headers of the guest's own packets, which shows why twins differ. It is off because
   // it fills a disk, and its cost in speed was not measured. Turn it on to find the cause of
@@ -288,6 +299,7 @@ struct Config {
   Overlay overlay;
   Http http;
   Storage storage;
+  Probe probe;
   guest::LimitSettings limits = guest::kUsualLimits;  // their keys are in guest/limits.h
 
   bool in_fleet() const { return !fleet.name.empty(); }

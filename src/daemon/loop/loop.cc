@@ -131,6 +131,8 @@ void Loop::look_at_memory(Time now) {
   const bool is_backup = record != nullptr && record->backup && record->backup->name == name;
   MemoryWatch& memory = environment_.memory();
   const uint64_t image_bytes = environment_.guest().resident_bytes();
+  if (disk::PointTaker* points = environment_.points())
+    points->set_most_stored_bytes(most_stored_bytes(image_bytes));
   memory.note_image(image_bytes, is_primary || is_backup, now);
   const std::optional<uint64_t> allowance =
       environment_.uses_shadow() ? std::optional(memory.image_allowance_bytes()) : std::nullopt;
@@ -334,6 +336,8 @@ void Loop::set_limit(const admin::LimitChange& change) {
 }
 
 Answer Loop::give_signal(const admin::SignalOrder& signal) {
+  if (!signal.only_asks && std::exchange(last_signal_, signal.key()) != signal.key())
+    environment_.take_point(disk::Occasion::kSignal);
   if (!signal.only_asks && !node_.give(signal.order()))
     throw Error("This machine does not serve just now.");
   const auto& guest = environment_.guest();
@@ -415,12 +419,14 @@ Answer Loop::describe(bool with_histograms) {
   return [status = std::move(status), machine = std::move(machine), with_histograms,
           notes = cover_notes(config_), volumes = std::move(volumes), storage = config_.storage,
           on_files = environment_.origin().adviser(),
+          points_bytes = environment_.points() ? environment_.points()->own_bytes() : 0,
           updates = environment_.origin().updates()]() mutable {
     std::ranges::copy(on_files(), std::back_inserter(machine.advice));
     std::ranges::copy(advice_on_mounts(volumes, notes), std::back_inserter(machine.advice));
     machine.outdated_files = updates->replaced().size();
     machine.machine_memory = config::machine_memory();
-    machine.disk = disk_room(storage, status.storage.stored_bytes, machine.image_bytes);
+    machine.disk =
+        disk_room(storage, status.storage.stored_bytes, points_bytes, machine.image_bytes);
     return (with_histograms ? admin::measures_json : admin::status_json)(status, machine);
   };
 }

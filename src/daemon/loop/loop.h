@@ -71,7 +71,8 @@ class Loop {
   int exits_in_a_row_ = 0;  // with no word from any guest in between
   Time last_exit_at_{};
   bool leaving_ = false;
-  Duration busy_{};  // in rounds that had traffic
+  std::optional<uint64_t> last_signal_;  // its key. The order is repeated until it has been given
+  Duration busy_{};                      // in rounds that had traffic
   Time memory_look_at_{};
   bool leaves_for_memory_ = false;
   bool lacks_room_for_shadow_ = false;

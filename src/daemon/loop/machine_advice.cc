@@ -58,15 +58,19 @@ std::vector<std::string> risks_of_machine(const config::Config& config,
   return risks;
 }
 
-guest::Gauge disk_room(const config::Storage& storage, uint64_t stored_bytes,
-                       uint64_t image_bytes) {
-  // As docs/storage.md promises, with the input log.
+uint64_t most_stored_bytes(uint64_t image_bytes) {
   constexpr uint64_t kFixedBytes = 332 * guest::kMib;
-  const uint64_t most_stored = image_bytes / 4 * 13 + kFixedBytes;
+  return image_bytes / 4 * 13 + kFixedBytes;
+}
+
+guest::Gauge disk_room(const config::Storage& storage, uint64_t stored_bytes, uint64_t points_bytes,
+                       uint64_t image_bytes) {
+  const uint64_t most_stored = most_stored_bytes(image_bytes);
   struct statvfs disk {};
   if (!storage.is_on() || statvfs(storage.folder.c_str(), &disk) != 0) return {};
   const uint64_t taken = (disk.f_blocks - disk.f_bfree) * disk.f_frsize;
-  return {.used = taken + most_stored - std::min(stored_bytes, most_stored),
+  return {.used = taken - std::min(points_bytes, taken) + most_stored -
+                  std::min(stored_bytes, most_stored),
           .limit = taken + disk.f_bavail * disk.f_frsize};
 }
 

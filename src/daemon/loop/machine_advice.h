@@ -20,8 +20,12 @@ std::vector<std::string> advice_on_settings(const config::Config& config,
 std::vector<std::string> risks_of_machine(const config::Config& config,
                                           const launch::Remarks& remarks);
 
+// As docs/storage.md promises, with the input log.
+uint64_t most_stored_bytes(uint64_t image_bytes);
 // Of the store's file system. All that the store may yet take for this image counts as used, since
-// equal disks fill together. Zeros without storage, or if the folder can't be reached.
-guest::Gauge disk_room(const config::Storage& storage, uint64_t stored_bytes, uint64_t image_bytes);
+// equal disks fill together. What restore points would give up counts as free. Zeros without
+// storage, or if the folder can't be reached.
+guest::Gauge disk_room(const config::Storage& storage, uint64_t stored_bytes, uint64_t points_bytes,
+                       uint64_t image_bytes);
 
 }  // namespace abreast::daemon

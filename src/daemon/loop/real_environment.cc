@@ -85,6 +85,7 @@ bool RealEnvironment::fall_back_on_placeholder() {
 }
 
 bool RealEnvironment::start_guest_on_files() {
+  take_point(disk::Occasion::kRestart);
   drop_image();
   discard_shadow();
   const RestartChoices choices = restart_watch_.choices();
@@ -120,7 +121,14 @@ void RealEnvironment::prepare_next_guest(const replica::NextGuest& next) {
                   image_.has_value());
 }
 
+// The shadow is frozen, so the store has nothing of the old server's end.
+void RealEnvironment::pass_to_heir() {
+  take_point(disk::Occasion::kDeploy);
+  guests_.pass_to_heir();
+}
+
 void RealEnvironment::take_up_next_guest() {
+  take_point(disk::Occasion::kDeploy);
   link_.stop_feed();
   guests_.take_up_next(image_ ? &*image_ : nullptr, link_.carries_image());
 }

@@ -180,7 +180,7 @@ class RealEnvironment final : public SeatEnvironment {
   void freeze_shadow() override { guests_.freeze(image_.value()); }
   uint16_t listening_port() override { return guest().listening_port(); }
   replica::Legacy legacy() override { return guests_.legacy(); }
-  void pass_to_heir() override { guests_.pass_to_heir(); }
+  void pass_to_heir() override;
   bool heir_took_store() override { return guests_.heir_took_store(); }
   void roll_back() override { guests_.roll_back(); }
   replica::Work trial_work() override { return guests_.trial_work(); }

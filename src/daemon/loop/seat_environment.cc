@@ -25,6 +25,16 @@ static uint64_t room_for_keeping(const config::Storage& storage) {
   return space(folder, unknown).capacity / 2;
 }
 
+static disk::PointRules point_rules(const config::Storage& storage) {
+  disk::PointRules rules{storage.point_every, storage.points_age};
+  if (storage.points_mib) rules.budget_bytes = uint64_t{*storage.points_mib} << 20;
+  return rules;
+}
+
+void SeatEnvironment::take_point(disk::Occasion occasion) {
+  if (store_thread_) store_thread_->take_point(occasion);
+}
+
 SeatEnvironment::SeatEnvironment(const config::Config& config, const config::StorageKey& key,
                                  const io::EtcdAccess& access)
     : config_(config),
@@ -32,10 +42,11 @@ SeatEnvironment::SeatEnvironment(const config::Config& config, const config::Sto
       broker_(with_second_address(config), &doorbell_, config.fleet.copy_socket.empty()),
       seat_lines_(broker_, io::Lane::kMessages,
                   [this](const auto&, Bytes message) { hearer_->on_seat_message(message); }),
-      store_thread_(
-          config.storage.is_on() && !config.is_keeper()
-              ? std::make_unique<disk::StoreThread>(config.storage.folder, key.bytes, doorbell_)
-              : nullptr),
+      store_thread_(config.storage.is_on() && !config.is_keeper()
+                        ? std::make_unique<disk::StoreThread>(config.storage.folder, key.bytes,
+                                                              point_rules(config.storage),
+                                                              doorbell_)
+                        : nullptr),
       keeping_limit_bytes_(room_for_keeping(config.storage)),
       keeper_threads_(
           {.folder = config.storage.is_on() ? std::optional(config.storage.folder) : std::nullopt,

@@ -54,6 +54,10 @@ class SeatEnvironment : public replica::Environment {
   void log(const std::string& sentence) override;
   void fail(const std::string& sentence) override { throw Error(sentence); }
 
+  // These two are for restore points. There are none without storage, nor on a keeper.
+  void take_point(disk::Occasion occasion);
+  disk::PointTaker* points() { return store_thread_ ? &store_thread_->points() : nullptr; }
+
  protected:
   // Throws Error if anything that the configuration names can't be had. `config` must outlive it.
   SeatEnvironment(const config::Config& config, const config::StorageKey& key)

@@ -142,6 +142,7 @@ void Folder::drop_cache(const std::string& name) {
 
 // To free a file's blocks takes too long for clients to wait, so that too is left to the blanks.
 void Folder::remove(const std::string& name) {
+  before_removal();
   close(name);
   const std::string blank = Blanks::new_name();
   if (renameat(folder_.get(), name.c_str(), folder_.get(), blank.c_str()) == 0)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -33,6 +34,8 @@ class Folder final : public store::Disk {
   void drop_cache(const std::string& name) override;
   uint64_t size(const std::string& name) override;
   bool read(const std::string& name, uint64_t offset, MutableBytes bytes) override;
+
+  std::function<void()> before_removal = [] {};
 
  private:
   using File = std::shared_ptr<const Descriptor>;

@@ -152,16 +152,15 @@ void Store::take_manifest(const Manifest& manifest) {
 void Store::open_now(const Job& job) {
   writer_.reset();
   retry_at_ = Time::max();
-  for (const std::string& file : disk_.list()) {
-    const std::optional<SegmentName> name = SegmentName::parse(file);
-    if (name && name->lineage != job.lineage && std::ranges::count(job.ended, name->lineage) > 0)
-      disk_.remove(file);
-  }
+  remove_ended(job);
   const Survey found = survey(disk_, key_, job.lineage);
   const Condition condition = found.found.condition;
   if (condition != Condition::kWrongKey && condition != Condition::kTooNew)
     writer_.emplace(disk_, key_, described_, job.lineage, found, tuning_.segment_bytes,
                     keeps_way_back_);
+  open_lineage_ = job.lineage;
+  if (condition == Condition::kWhole)
+    on_saved({SavedState::Kind::kFound, job.lineage, found.found.mark});
   last_open_.reset();
   publish([&](Status& status) {
     if (opens_queued_ > 0) return;
@@ -171,6 +170,21 @@ void Store::open_now(const Job& job) {
     ++last_log_;
     if (writer_) open_log_ = last_log_;
   });
+}
+
+void Store::remove_ended(const Job& job) {
+  std::map<uint64_t, std::vector<std::string>> ended;
+  for (const std::string& file : disk_.list()) {
+    const std::optional<SegmentName> name = SegmentName::parse(file);
+    if (name && name->lineage != job.lineage && std::ranges::count(job.ended, name->lineage) > 0)
+      ended[name->lineage].push_back(file);
+  }
+  for (const auto& [lineage, files] : ended) {
+    const Found last = survey(disk_, key_, lineage).found;
+    if (last.condition == Condition::kWhole)
+      on_saved({SavedState::Kind::kEnded, lineage, last.mark});
+    for (const std::string& file : files) disk_.remove(file);
+  }
 }
 
 void Store::search_now(const Reach& reach) {
@@ -203,6 +217,7 @@ void Store::sync() {
     status.saved = committed_.mark.position;
     status.trouble.clear();
   });
+  if (commits) on_saved({SavedState::Kind::kSynced, open_lineage_, committed_.mark});
 }
 
 void Store::fail(const Error& error, Time now) {

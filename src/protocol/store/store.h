@@ -9,6 +9,7 @@
 #pragma once
 
 #include "protocol/store/job_queue.h"
+#include "protocol/store/saved_state.h"
 
 namespace abreast::store {
 
@@ -46,6 +47,8 @@ class Store final : public JobQueue {
 
   // For the disk's thread. It writes or syncs once, and says when to call again at the latest.
   Time step(Time now);
+  // Is called within step(), while that checkpoint's segments are still there.
+  std::function<void(const SavedState&)> on_saved = [](const SavedState&) {};
 
  private:
   void count_taken(const Job& job);
@@ -54,6 +57,7 @@ class Store final : public JobQueue {
   void search_now(const Reach& reach);
   void follow_pin();
   void open_now(const Job& job);
+  void remove_ended(const Job& job);
   void sync();
   void fail(const Error& error, Time now);
   void publish(const std::function<void(Status&)>& change);
@@ -79,6 +83,7 @@ class Store final : public JobQueue {
   // The disk's thread's alone.
   std::optional<Writer> writer_;
   std::optional<Job> last_open_;  // while it has yet to succeed
+  uint64_t open_lineage_ = 0;
   Survey searched_;
   uint64_t last_log_ = 0;
   Manifest next_;       // the last that was described, but for its description and rows

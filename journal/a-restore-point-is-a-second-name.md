@@ -1,0 +1,29 @@
+# A restore point is a second name
+
+## The problem
+
+Outside testing asked for "back to ten minutes ago", and found only archives that somebody had thought to take. A deploy, a signal or a restart also replaced the only stored state with whatever it led to.
+The store's log has every state since its last base. But a compaction removes that, and [its files are then overwritten](a-store-overwrites-its-files.md).
+
+## Keeping a state
+
+| option | |
+|---|---|
+| An archive on a timer | It reads and seals up to three images each time, on the disk that answers wait for. |
+| The writer keeps the segments, as it does for the way back | Its rule of what may be removed guards every answer, and would gain a budget, an age and ended lineages. |
+| **Hard links, in a folder for each point** | Chosen. `Blanks` already leaves alone a file that has a second name. The writer knows nothing of points, and a point is removed like any folder. |
+
+A point names its commit by its mark, and links all segments of the lineage. So it depends on nothing but the survey, however bases come to be laid out.
+
+## When
+
+A hook for each occasion would have been seven hooks, in the protocol. But a crash, a restart, a revival and a rewind all make the replica a spare, and a spare opens its store. So **whatever a store is opened on becomes a point,** and so does a lineage that is about to be removed.
+That covers a machine which was off meanwhile too. Only a deploy and a signal, which go on in the same log, ask for one. A backup isn't told of a signal, which is only input to it, so that point is the primary's alone.
+
+The store's thread names the commit, between two of its steps, so the point can't have anything that followed the asking. Another thread links and syncs.
+The store waits for that thread only if it wants to remove a file while the links are being made, and never for a sync. Without that wait a restart of a small server could have outrun its own point.
+
+## Room
+
+A point costs nothing when it is taken, and a whole store after the next compaction. To measure what it costs now would be to race the store for the disk's last blocks. So its files count in full from the start.
+The newest points are chosen first, and one that is too large by itself doesn't push the older ones out.
