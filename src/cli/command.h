@@ -59,6 +59,7 @@ void add_overlay_command(CLI::App& app);
 void add_points_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
 void add_restore_record_command(CLI::App& app);
+void add_rewind_command(CLI::App& app);
 void add_run_command(CLI::App& app);
 void add_save_command(CLI::App& app);
 void add_serve_alone_command(CLI::App& app);

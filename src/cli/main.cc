@@ -39,6 +39,7 @@ int run_command(int argc, char** argv) {
   add_miscompares_command(app);
   add_checkpoint_command(app);
   add_points_command(app);
+  add_rewind_command(app);
   add_save_command(app);
   add_restore_command(app);
   add_restore_record_command(app);

@@ -1,6 +1,11 @@
 """Restore points, and `abreast rewind`."""
 
 import json
+import os
+import signal
+import subprocess
+import time
+from datetime import datetime, timezone
 
 from support import SystemTest, obliging
 from support.obliging import ask
@@ -8,6 +13,11 @@ from support.obliging import ask
 
 class PointsTest(SystemTest):
     cores = 2
+    storage = None
+
+    def deploy(self, lab):
+        result = lab.deploy(obliging.COMMAND, "--yes", "--timeout", "20")
+        self.assertEqual(result.returncode, 0, result)
 
     def points(self, lab, machine):
         return json.loads(lab.output_of(machine, "points", "--json"))["points"]
@@ -26,7 +36,7 @@ class Points(PointsTest):
     def test_each_replica_takes_one_before_a_deploy_and_a_restart_and_keeps_it_through_a_power_cut(self):
         lab = self.start_lab(guest=obliging.COMMAND)
         self.assertIn("no restore point", lab.output_of("a", "points"))
-        self.assert_succeeds(lab.deploy(obliging.COMMAND, "--yes", "--timeout", "20"))
+        self.deploy(lab)
         deploys = {machine: self.wait_for_point(lab, machine, "deploy") for machine in "ab"}
         lab.wait_protected(30)
         lab.output_of("a", "restart", "--yes")
@@ -38,3 +48,92 @@ class Points(PointsTest):
         for machine, point in deploys.items():
             self.assertRegex(lab.output_of(machine, "points"), f"{point} +deploy")
         self.assertEqual(ask(self.connect(lab, 30), "1"), 1)
+
+
+class Rewinds(PointsTest):
+    def start(self, **options):
+        lab = self.start_lab(guest=obliging.COMMAND, **options)
+        client = self.connect(lab, 30)
+        ask(client, "exec('ledger = []', globals())")
+        return lab, client
+
+    def pay(self, client, amount):
+        """Gives a time at which that is the last payment, on every disk."""
+        ask(client, f"ledger.append({amount})")
+        time.sleep(0.3)  # the next is then in no checkpoint of that time, however late its cut is noted
+        moment = datetime.now(timezone.utc).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+        time.sleep(0.01)
+        return moment
+
+    def ledger(self, lab):
+        return ask(self.connect(lab, 60), "ledger")
+
+    def rewind(self, lab, machine, to):
+        """Gives the point that undoes it, once that is listed."""
+        lab.output_of(machine, "rewind", "--to", to, "--yes")
+        lab.wait_protected(30)
+        return self.wait_for_point(lab, machine, "rewind")
+
+    def test_to_a_time_and_back_again_on_either_machine(self):
+        lab, client = self.start()
+        moment = self.pay(client, 1)
+        drawn = ask(client, "os.urandom(8)")
+        self.pay(client, 2)
+        undo = self.rewind(lab, "b", moment)
+        self.assertRaises(ConnectionResetError, ask, client, "1")
+        client = self.connect(lab, 30)
+        self.assertNotEqual(ask(client, "os.urandom(8)"), drawn)
+        self.pay(client, 3)
+        self.assertEqual(ask(client, "ledger"), [1, 3])
+        self.assertIn("rewound", lab.output_of("b", "history"))
+        self.rewind(lab, "b", undo)
+        self.assertEqual(self.ledger(lab), [1, 2])
+        self.rewind(lab, "a", moment)
+        lab.kill("primary")
+        self.assertEqual(self.ledger(lab), [1])
+
+    def test_to_before_a_deploy_while_the_service_is_stopped(self):
+        lab, client = self.start()
+        self.pay(client, 1)
+        self.deploy(lab)
+        point = self.wait_for_point(lab, "a", "deploy")
+        self.assertEqual(ask(self.connect(lab, 30), "'ledger' in globals()"), False)
+        lab.wait_protected(30)
+        lab.output_of("a", "stop", "--yes")
+        self.assertIn("`abreast run` on a serves it", lab.output_of("a", "rewind", "--to", point, "--yes"))
+        lab.restart(30)
+        self.assertEqual(self.ledger(lab), [1])
+
+    def test_what_is_refused_changes_nothing(self):
+        lab, client = self.start()
+        moment = self.pay(client, 1)
+        before = lab.status()["epoch"]
+        for to, words in (("soon", "no restore point and no time"), ("2 hours ago", "no whole state")):
+            self.assertIn(words, lab.abreast("a", "rewind", "--to", to, "--yes").stderr)
+        unconfirmed = lab.abreast("a", "rewind", "--to", moment, wrapper=["sh", "-c", 'echo no | "$@"', "sh"])
+        self.assertRegex(unconfirmed.stderr, r"(?s)in the [\d.]+ s since.*nothing was changed")
+        self.assertEqual((ask(client, "ledger"), lab.status()["epoch"]), ([1], before))
+
+    def cut_power_in_a_rewind(self, sign):
+        """The old history keeps its connections, and the new one resets them."""
+        lab, client = self.start()
+        moment = self.pay(client, 1)
+        self.pay(client, 2)
+        program = lab.state().nodes["a"].command[0]
+        words = [program, "rewind", lab.layout.configuration("a"), "--to", moment, "--yes"]
+        with subprocess.Popen(lab.layout.on("a", words), start_new_session=True) as command:
+            lab.wait_for(sign, lambda _: sign in lab.log("a"), 60)
+            os.killpg(command.pid, signal.SIGKILL)
+        lab.fault("kill all")
+        lab.restart(60)
+        if self.ledger(lab) == [1, 2]:
+            self.assertEqual(ask(client, "ledger"), [1, 2])
+        else:
+            self.assertEqual(self.ledger(lab), [1])
+            self.assertRaises(ConnectionResetError, ask, client, "1")
+
+    def test_a_power_cut_once_it_is_ordered_leaves_one_history_whole(self):
+        self.cut_power_in_a_rewind("takes the service back")
+
+    def test_so_does_one_once_the_replicas_have_ended(self):
+        self.cut_power_in_a_rewind("restarts the server")

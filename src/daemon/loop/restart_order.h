@@ -4,6 +4,9 @@
 // Machines read it at different times. So a replica first leaves the record as it is for long
 // enough that all have, and only then ends its guest. None can then take over from another that has
 // ended.
+//
+// `abreast rewind` ends the guests by such an order too. No machine then changes the record until
+// the command has replaced that, or given up. If the command dies, the old state comes back.
 #pragma once
 
 #include "config/config.h"
@@ -23,6 +26,8 @@ inline constexpr const char* kRestartWouldDropStore =
     "takes the new runtime. If the server needs nothing from the store, run `abreast restart "
     "--drop-store`.";
 
+inline constexpr Duration kRewindEndsWithin = 20s;
+
 // A running machine's side.
 class RestartWatch {
  public:
@@ -40,6 +45,8 @@ class RestartWatch {
 
  private:
   void end_quiet();
+  bool heed_rewind(const std::string& text, replica::Node& node);
+  void end_rewind();
 
   const config::Config& config_;
   io::EtcdWorker& etcd_;
@@ -49,6 +56,8 @@ class RestartWatch {
   replica::Node* node_ = nullptr;                           // from the first reply on
   std::optional<replica::RestartOrder> order_;
   RestartChoices choices_;
+  std::optional<std::string> last_text_;  // of the order, once that has been read
+  std::optional<Time> rewind_until_;
 };
 
 // Such a one keeps its guest, which may be the last copy. It would take over, so none obeys.
@@ -57,7 +66,9 @@ std::optional<replica::Member> replica_without_disk(const replica::Record& recor
 // The operator's side. These throw Error if etcd can't be reached.
 void order_restart(const config::Config& config, const replica::Record& record,
                    RestartChoices choices);
+void order_rewind(const config::Config& config, const replica::Record& record);
 bool restart_is_ordered(const config::Config& config, const replica::Record& record);
+// Or a rewind.
 void withdraw_restart(const config::Config& config);
 
 }  // namespace abreast::daemon

@@ -35,6 +35,44 @@ void copy_changes(Bytes frame, Buffer& body) {
   }
 }
 
+void read_changes(Disk& disk, const Key& key, uint64_t lineage, const Survey& found,
+                  const OnChanges& on_changes, const OnProgress& on_progress) {
+  uint64_t total_bytes = 0;
+  uint64_t done_bytes = 0;
+  Buffer body;
+  for (const Place& end : found.chain) total_bytes += end.offset;
+  for (const Place& end : found.chain) {
+    SegmentReader segment(disk, key, {lineage, end.segment});
+    for (uint64_t offset = kBlockBytes; offset < end.offset;) {
+      const std::optional<SegmentReader::Frame> frame = segment.read(offset);
+      if (!frame) throw segment.damage_at(offset);
+      copy_changes(frame->body, body);
+      offset = frame->end;
+      if (body.size() >= kTuning.frame_bytes) on_changes(body);
+      on_progress(done_bytes + offset, total_bytes);
+    }
+    done_bytes += end.offset;
+  }
+  on_changes(body);
+}
+
+void write_lineage(const NewLineage& target, const Key& key,
+                   const std::function<void(const OnChanges&)>& read) {
+  const Described described{.description = target.description};
+  Writer writer(target.disk, key, described, target.lineage, {}, kTuning.segment_bytes);
+  writer.begin_base(false);
+  // The table that a base begins with must come before the state's own rows.
+  Buffer nothing;
+  writer.append(nothing);
+  read([&](Buffer& changes) {
+    writer.append(changes);
+    if (writer.unsynced_bytes() >= kTuning.max_unsynced_bytes) writer.sync();
+  });
+  writer.end_base();
+  writer.commit(nothing, target.mark);
+  writer.sync();
+}
+
 }  // namespace
 
 void write_archive(Disk& disk, const Key& key, uint64_t lineage, const Survey& found,
@@ -47,25 +85,22 @@ void write_archive(Disk& disk, const Key& key, uint64_t lineage, const Survey& f
   append_entry(body, Tag::kArchiveMark, bytes_of(commit));
   archive.append(std::exchange(body, {}));
 
-  uint64_t total_bytes = 0;
-  uint64_t done_bytes = 0;
-  for (const Place& end : found.chain) total_bytes += end.offset;
-  for (const Place& end : found.chain) {
-    SegmentReader segment(disk, key, {lineage, end.segment});
-    for (uint64_t offset = kBlockBytes; offset < end.offset;) {
-      const std::optional<SegmentReader::Frame> frame = segment.read(offset);
-      if (!frame) throw segment.damage_at(offset);
-      copy_changes(frame->body, body);
-      offset = frame->end;
-      if (body.size() >= kTuning.frame_bytes) archive.append(std::exchange(body, {}));
-      if (archive.unsynced_bytes() >= kTuning.max_unsynced_bytes) archive.sync();
-      on_progress(done_bytes + offset, total_bytes);
-    }
-    done_bytes += end.offset;
-  }
+  const auto add = [&](Buffer& changes) {
+    archive.append(changes);
+    changes.clear();
+    if (archive.unsynced_bytes() >= kTuning.max_unsynced_bytes) archive.sync();
+  };
+  read_changes(disk, key, lineage, found, add, on_progress);
   append_entry(body, Tag::kCommit, bytes_of(commit));
   archive.append(body);
   archive.sync();
+}
+
+void copy_checkpoint(Disk& disk, const Key& key, uint64_t lineage, const Survey& found,
+                     const NewLineage& target, const OnProgress& on_progress) {
+  write_lineage(target, key, [&](const OnChanges& on_changes) {
+    read_changes(disk, key, lineage, found, on_changes, on_progress);
+  });
 }
 
 ArchiveReader::ArchiveReader(Disk& file, const Key& key)
@@ -93,27 +128,22 @@ SegmentReader::Frame ArchiveReader::next_frame() {
   return *frame;
 }
 
-void ArchiveReader::copy_to(Disk& disk, uint64_t lineage, const Mark& mark,
-                            const std::string& description, const OnProgress& on_progress) {
+void ArchiveReader::copy_to(const NewLineage& target, const OnProgress& on_progress) {
+  write_lineage(target, key_,
+                [&](const OnChanges& on_changes) { read_rest(on_changes, on_progress); });
+}
+
+void ArchiveReader::read_rest(const OnChanges& on_changes, const OnProgress& on_progress) {
   const uint64_t total_bytes = file_.size(kArchiveName.text());
-  const Described described{.description = description};
-  Writer writer(disk, key_, described, lineage, {}, kTuning.segment_bytes);
-  writer.begin_base(false);
-  // The table that a base begins with must come before the archive's rows.
   Buffer body;
-  writer.append(body);
   for (bool is_whole = false; !is_whole;) {
     const SegmentReader::Frame frame = next_frame();
     for (Reader entries(frame.body); !entries.done();)
       is_whole = take_entry(entries).tag == Tag::kCommit;
     copy_changes(frame.body, body);
-    writer.append(body);
-    if (writer.unsynced_bytes() >= kTuning.max_unsynced_bytes) writer.sync();
+    on_changes(body);
     on_progress(offset_, total_bytes);
   }
-  writer.end_base();
-  writer.commit(body, mark);
-  writer.sync();
 }
 
 }  // namespace abreast::store

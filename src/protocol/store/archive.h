@@ -16,10 +16,24 @@ inline constexpr SegmentName kArchiveName{.lineage = 0, .number = 1};
 using Attachments = std::map<std::string, Buffer>;
 // Is called after each frame.
 using OnProgress = std::function<void(uint64_t done_bytes, uint64_t total_bytes)>;
+// Takes the next changes of a checkpoint, and leaves the buffer empty.
+using OnChanges = std::function<void(Buffer&)>;
 
 // `found` is a survey of `lineage` on `disk`, and whole. The file on `out` is synced in the end.
 void write_archive(Disk& disk, const Key& key, uint64_t lineage, const Survey& found,
                    const Attachments& attachments, Disk& out, const OnProgress& on_progress);
+
+// A lineage that `disk` doesn't have yet, and what its first checkpoint is to be known by.
+struct NewLineage {
+  Disk& disk;
+  uint64_t lineage = 0;
+  Mark mark;
+  std::string description;
+};
+
+// As if it were archived and then restored.
+void copy_checkpoint(Disk& disk, const Key& key, uint64_t lineage, const Survey& found,
+                     const NewLineage& target, const OnProgress& on_progress);
 
 class ArchiveReader {
  public:
@@ -30,13 +44,12 @@ class ArchiveReader {
   const std::string& description() const { return description_; }
   const Attachments& attachments() const { return attachments_; }
 
-  // Makes it the checkpoint of a `lineage` that `disk` doesn't have yet, with that mark and that
-  // description. Only if all of the archive is sound does the lineage get its commit.
-  void copy_to(Disk& disk, uint64_t lineage, const Mark& mark, const std::string& description,
-               const OnProgress& on_progress);
+  // Only if all of the archive is sound does the lineage get its commit.
+  void copy_to(const NewLineage& target, const OnProgress& on_progress);
 
  private:
   SegmentReader::Frame next_frame();
+  void read_rest(const OnChanges& on_changes, const OnProgress& on_progress);
 
   Disk& file_;
   const Key& key_;

@@ -55,7 +55,7 @@ class Archive : public testing::Test {
   Buffer& file() { return out.files.at(kArchiveName.text()).bytes; }
   Condition restore(const Key& key = kKey) {
     try {
-      ArchiveReader(out, key).copy_to(other, kNewLineage, {{0, 1, 7}}, "moved", ignore_progress);
+      ArchiveReader(out, key).copy_to({other, kNewLineage, {{0, 1, 7}}, "moved"}, ignore_progress);
     } catch (const Unusable& error) {
       EXPECT_NE(survey(other, kKey, kNewLineage).found.condition, Condition::kWhole);
       return error.condition;

@@ -1,0 +1,27 @@
+# A rewind is one swap
+
+## The problem
+
+[A restore point](a-restore-point-is-a-second-name.md) is an older state than clients know, so it comes back [as an archive does](an-archive-is-restored-as-a-new-history.md): as a new lineage, by one swap of the record.
+But `restore` demands that no replica lives. That takes `abreast stop`, and then a start on each machine, which is three logins in the middle of an incident.
+
+## Ending the replicas
+
+| option | |
+|---|---|
+| Swap the record under the living pair, which then finds its history ended | A pair serves without etcd, so one that is cut off from it would answer beside the new history. |
+| Stop, with an exit status that systemd restarts | The new processes would race the command to bring the old state back, and nothing else restarts them where there is no systemd. |
+| **The order that `abreast restart` uses** | Chosen. It ends both guests with no failover, and leaves the processes as spares. They only have to keep their claims back until the command is done. |
+
+The protocol is unchanged. To it the order is a crash of both guests and a slow etcd, and then a record that `restore` might have written.
+Holding back is only for convenience, and lasts 20 s. Safety rests on the swap: the command reads the record, then hears that no replica lives, and swaps against what it read. A machine that has claimed the service in between makes the swap fail.
+One that has won just before, and doesn't know yet, calls itself a spare. So the command also looks for the record's incarnations among the spares.
+
+## The copy
+
+A segment's header has its lineage, under the MAC, so the point's files can't be linked into the new history. They are sealed anew, before the replicas are ended. So the copy adds to the command's time, and not to the outage.
+
+## What is left
+
+- The command says how many seconds are given up, but not how many bytes. No commit counts the bytes that were released, and no replica's own count outlasts a failover.
+- A kill between moving the copy into the store and the swap leaves those files there, unused, as with `restore`.

@@ -1,0 +1,182 @@
+// The state is copied while the service still runs. Only then are its replicas ended, as for a
+// restart, and the record replaced. journal/a-rewind-is-one-swap.md
+#include <fmt/core.h>
+#include <sys/prctl.h>
+
+#include <thread>
+
+#include "cli/new_history.h"
+#include "cli/past_states.h"
+#include "config/storage_key.h"
+#include "daemon/loop/arbiter.h"
+#include "daemon/loop/restart_order.h"
+#include "io/disk/point.h"
+
+namespace abreast::cli {
+namespace {
+
+constexpr Duration kLookEvery = 50ms;
+// The machines wait for longer, so none of them begins to bring the old state back meanwhile.
+constexpr Duration kReplicasEndWithin = daemon::kRewindEndsWithin / 2;
+
+struct Options {
+  std::string to;
+  bool confirmed = false;
+  int timeout_s = 120;
+};
+
+std::string time_of_state(const PastState& state) {
+  return disk::time_text(state.survey.found.mark.unix_ns);
+}
+
+// The running store may have to grow too.
+void demand_room_for_copy(const config::Config& config, const PastState& state) {
+  uint64_t bytes = 0;
+  for (const store::Place& end : state.survey.chain) bytes += end.offset;
+  if (std::filesystem::space(config.storage.folder).available >= 2 * bytes) return;
+  throw Error(fmt::format("A rewind needs {} MiB of free room in {}, so nothing was changed.",
+                          (2 * bytes >> 20) + 1, config.storage.folder.string()));
+}
+
+void say_what_is_given_up(const config::Config& config, const PastState& state,
+                          const std::optional<store::Found>& present) {
+  const Duration last(present ? present->mark.unix_ns : wall_clock().count());
+  const std::chrono::duration<double> span = last - Duration(state.survey.found.mark.unix_ns);
+  fmt::print(stderr,
+             "This takes {} back to {}, and resets every connection.\n"
+             "It gives up all that clients were told in the {:.1f} s since, and from now on.\n{}\n",
+             config.service.name, time_of_state(state), std::max(span.count(), 0.0),
+             config.storage.points_age == Duration{}
+                 ? "This machine keeps no restore points, so that can't be undone."
+                 : "The present state becomes a restore point, where there is room for it.");
+}
+
+// One that has just won the record may not know that yet.
+std::optional<std::string> living_replica(const daemon::Census& census,
+                                          const std::optional<replica::Record>& record) {
+  if (census.own) return census.own->witness.name;
+  if (!census.holders.empty()) return census.holders.front().witness.name;
+  for (const replica::Testimony& spare : census.spares) {
+    if (record && record->names(spare.witness)) return spare.witness.name;
+  }
+  return std::nullopt;
+}
+
+bool all_have_spoken(const daemon::Census& census, const replica::Record& record) {
+  return std::ranges::all_of(record.machines(), [&](const auto& machine) {
+    return std::ranges::any_of(census.spares, [&](const replica::Testimony& spare) {
+      return spare.witness.name == machine.first;
+    });
+  });
+}
+
+// Gives the record's text, and what is known once no replica lives.
+std::pair<std::optional<std::string>, daemon::Census> end_replicas(const config::Config& config) {
+  if (const auto record = daemon::read_record(config).record) daemon::order_rewind(config, *record);
+  for (const Time end = Clock::now() + kReplicasEndWithin;;
+       std::this_thread::sleep_for(kLookEvery)) {
+    // This comes first, so whoever claims the service unseen makes the swap fail.
+    auto old = daemon::insist(config, {.key = daemon::record_key(config)}).value;
+    const std::optional<replica::Record> record = replica::decode_record(old.value_or(""));
+    daemon::Census census = daemon::take_census(config);
+    const std::optional<std::string> living = living_replica(census, record);
+    if (!living && record && all_have_spoken(census, *record)) return {old, std::move(census)};
+    if (!living) return {old, refuse_if_state_lives(config)};
+    if (Clock::now() >= end)
+      throw Error(fmt::format("The replica on {} has not ended, so nothing was rewound.", *living));
+  }
+}
+
+void replace_service(const config::Config& config, NewHistory& history) {
+  try {
+    const auto [old, census] = end_replicas(config);
+    history.begin(old, census.remembered);
+  } catch (const Error&) {
+    daemon::withdraw_restart(config);
+    throw;
+  }
+  daemon::withdraw_restart(config);
+}
+
+// Says whether `abreast` runs here at all.
+bool wait_until_served(const config::Config& config, uint64_t lineage, Duration patience) {
+  for (const Time end = Clock::now() + patience;; std::this_thread::sleep_for(kLookEvery)) {
+    const std::optional<replica::Record> record = daemon::read_record(config).record;
+    if (!record || record->lineage != lineage)
+      throw Error("The service has been replaced again meanwhile. See `abreast status`.");
+    const auto said = daemon::ask_machine(config, record->primary.address);
+    if (said && said->record && said->record->lineage == lineage && said->answers) return true;
+    if (!said && record->primary.incarnation == 0) return false;
+    if (Clock::now() >= end)
+      throw Error("The service has been rewound, but doesn't answer yet. See `abreast status`.");
+  }
+}
+
+void say_how_to_undo(const config::Config& config, uint64_t old_lineage) {
+  std::optional<disk::Point> last;
+  for (const disk::Point& point : disk::PointsFolder(config.storage.folder).list()) {
+    if (point.lineage == old_lineage && point.occasion == disk::Occasion::kRewind) last = point;
+  }
+  if (last) return fmt::print("To undo this: abreast rewind --to {}\n", last->name());
+  fmt::print("To undo this, look for the occasion `rewind` in a replica's `abreast points`.\n");
+}
+
+void rewind(const config::Config& config, const Options& options) {
+  or_throw(prctl(PR_SET_DUMPABLE, 0), "forbid core dumps");  // the image passes through it
+  demand_storage(config);
+  const config::StorageKey key = config::load_storage_key(config.storage);
+  PastState state = find_past_state(config.storage.folder, key.bytes, options.to);
+  const replica::Record record = daemon::read_record(config).record.value_or(replica::Record{});
+  if (const auto member =
+          record.disks.empty() ? std::nullopt : daemon::replica_without_disk(record))
+    throw Error(
+        fmt::format("{} has no storage. Stop `abreast` there, and run this again.", member->name));
+  replica::ServiceDescription service = service_in(state.survey.found.description);
+  refuse_if_unlike(config, service, {});
+  demand_room_for_copy(config, state);
+  const auto present = last_state_of(config.storage.folder, key.bytes, record.lineage);
+  say_what_is_given_up(config, state, present);
+  name_the_silent(daemon::take_census(config));
+  if (!options.confirmed) demand_service_name(config);
+
+  // What has happened since stays on record.
+  if (present) service.history = service_in(present->description).history;
+  note_event(service.history, "rewound", "the service went back to " + time_of_state(state),
+             wall_clock() / 1ms);
+  store::Mark mark = state.survey.found.mark;
+  mark.position.epoch = std::max(mark.position.epoch, record.epoch);
+  uint64_t lineage = 0;
+  {
+    NewHistory history(config, std::move(service), mark, "an operator rewound the service");
+    lineage = history.record().lineage;
+    copy_checkpoint(state.segments, key.bytes, state.lineage, state.survey, history.target(),
+                    show_progress("Copying"));
+    replace_service(config, history);
+  }
+  if (wait_until_served(config, lineage, options.timeout_s * 1s)) {
+    fmt::print("The service has gone back to {}, and answers.\n", time_of_state(state));
+  } else {
+    fmt::print("The service has gone back to {}. `abreast run` on {} serves it.\n",
+               time_of_state(state), config.machine.name);
+  }
+  say_how_to_undo(config, record.lineage);
+}
+
+}  // namespace
+
+void add_rewind_command(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  CLI::App* command =
+      add_command(app, "rewind", "Takes the service back to a restore point, or to a time",
+                  [=](const Target& target) { rewind(target.load(), *options); });
+  command
+      ->add_option("--to", options->to,
+                   R"(A point, or a time such as "2027-01-08 14:07:30 UTC" or "10 minutes ago")")
+      ->required();
+  command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name");
+  command->add_option("--timeout", options->timeout_s, "Seconds to wait for the service to answer")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 86400));
+}
+
+}  // namespace abreast::cli
