@@ -27,6 +27,14 @@ For the same reason a primary now makes no checkpoint before the batch that revi
 
 **Everything that can refuse does so before the record is written,** since machines remove an ended lineage from their disks at once. So `restore` starts a guest and compares its fingerprint, and reads the whole archive first.
 
+## Other tools
+
+An archive was always written and read in order, with its only commit last, so a pipe needed no other format. A timer can't know which machines are the replicas today, so it runs on all, with `--skip-on-spare`.
+
+To get files out, the command could read the runtime's tree in the image. But that layout is each release's own. **So it starts the archive's own runtime, gives it the image, and has it hand the files over as for a restart.** That stream has a version, and the server never runs. It costs one image of memory.
+
+Increments were not built. The log has the changes since an earlier archive only until the next compaction, which on a busy service is minutes. They would take a hash of each page in each archive, and a whole image in memory at each `save`.
+
 ## What is left
 
 If etcd refuses the last swap, the restored files stay in the store's folder, unused. An archive can be restored only by a release that can host the runtime in it.

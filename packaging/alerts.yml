@@ -104,6 +104,14 @@ groups:
           summary: Only one disk could bring {{ $labels.service }} back after a power cut.
           runbook: runbook.md#abreastonediskleft
 
+      - alert: AbreastArchiveOld
+        expr: time() - max by (service) (abreast_last_archive_timestamp_seconds > 0) > 26 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: No archive of {{ $labels.service }} has been saved for over a day.
+          runbook: runbook.md#abreastarchiveold
+
       - alert: AbreastMachineDown
         expr: up{job="abreast"} == 0 or abreast_live == 0
         for: 1m

@@ -4,6 +4,9 @@ abreast_test(joining_test SOURCES joining_test.cc USES joining)
 abreast_library(past_states SOURCES past_states.cc USES disk)
 abreast_test(past_states_test SOURCES past_states_test.cc USES past_states)
 
+abreast_library(extraction SOURCES extraction.cc USES disk)
+abreast_test(extraction_test SOURCES extraction_test.cc USES extraction)
+
 abreast_library(cli
   SOURCES
     archives.cc
@@ -14,6 +17,7 @@ abreast_library(cli
     create_command.cc
     deploy_command.cc describe_command.cc
     doctor_command.cc
+    extract_command.cc
     first_config.cc
     first_volumes.cc fleet_revival.cc
     history_commands.cc
@@ -38,8 +42,9 @@ abreast_library(cli
     stop_command.cc
     switchover_command.cc
     twin_trial.cc
+    verify_command.cc
     wait_command.cc
-  USES doctor host joining mount past_states CLI11::CLI11)
+  USES doctor extraction host joining mount past_states CLI11::CLI11)
 set_property(SOURCE main.cc PROPERTY COMPILE_DEFINITIONS ABREAST_VERSION="${PROJECT_VERSION}")
 
 add_executable(abreast main.cc)

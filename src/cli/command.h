@@ -50,6 +50,7 @@ void add_create_command(CLI::App& app);
 void add_deploy_command(CLI::App& app);
 void add_describe_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
+void add_extract_command(CLI::App& app);
 void add_history_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_limits_command(CLI::App& app);
@@ -69,6 +70,7 @@ void add_status_command(CLI::App& app);
 void add_restart_command(CLI::App& app);
 void add_stop_command(CLI::App& app);
 void add_switchover_command(CLI::App& app);
+void add_verify_command(CLI::App& app);
 void add_wait_command(CLI::App& app);
 
 // CLI11 takes a word in square brackets for a list. So main() shields those that follow `--`, and

@@ -41,6 +41,8 @@ int run_command(int argc, char** argv) {
   add_points_command(app);
   add_rewind_command(app);
   add_save_command(app);
+  add_verify_command(app);
+  add_extract_command(app);
   add_restore_command(app);
   add_restore_record_command(app);
   add_serve_alone_command(app);

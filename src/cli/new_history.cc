@@ -1,69 +1,18 @@
 #include "cli/new_history.h"
 
-#include <fcntl.h>
-#include <fmt/core.h>
-#include <sys/stat.h>
-
 #include "base/random.h"
 #include "base/sync.h"
-#include "cli/twin_trial.h"
 #include "daemon/loop/arbiter.h"
 #include "io/disk/abandoned.h"
-#include "io/disk/whole_transfers.h"
-#include "io/launch/file_store.h"
 
 namespace abreast::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-// This runs as root, and the replica may not. So what it makes takes the owner of its folder.
-void hand_over(const fs::path& path) {
-  struct stat folder {};
-  or_throw(stat(path.parent_path().c_str(), &folder), "look at " + path.parent_path().string());
-  or_throw(lchown(path.c_str(), folder.st_uid, folder.st_gid), "hand over " + path.string());
-}
-
-void make_folder(const fs::path& path) {
-  if (fs::exists(path)) return;
-  make_folder(path.parent_path());
-  or_throw(mkdir(path.c_str(), S_IRWXU), "create " + path.string());
-  hand_over(path);
-  sync_to_disk(path.parent_path());
-}
-
-// Gives the service's program and libraries, as this machine then keeps them, or else none.
-launch::GuestFiles keep_files(const replica::ServiceDescription& service,
-                              const store::Attachments& files) {
-  const fs::path folder = kept_files_of(service);
-  if (folder.empty()) return {};
-  const launch::FileStore kept(folder.parent_path());
-  if (!kept.find(folder.filename()) && !files.empty()) {
-    make_folder(folder);
-    for (const auto& [name, bytes] : files) {
-      const fs::path path = folder / fs::path(name).filename();
-      const int flags = O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC;
-      const Descriptor file(or_throw(open(path.c_str(), flags, 0600), "create " + path.string()));
-      disk::write_all(file.get(), bytes, path);
-      hand_over(path);
-      sync_to_disk(path);
-    }
-    sync_to_disk(folder);
-  }
-  return kept.find(folder.filename()).value_or(launch::GuestFiles{});
-}
-
 const fs::path& made(const fs::path& path) { return make_folder(path), path; }
 
 }  // namespace
-
-void refuse_if_unlike(const config::Config& config, const replica::ServiceDescription& service,
-                      const store::Attachments& files) {
-  const auto obstacle = obstacle_to_running(config, service, keep_files(service, files));
-  if (!obstacle) return;
-  throw Error(fmt::format(
-      "This machine cannot run that state: {}. Give it the saved service's settings.", *obstacle));
-}
 
 NewHistory::NewHistory(const config::Config& config, replica::ServiceDescription service,
                        const store::Mark& mark, std::string reason)

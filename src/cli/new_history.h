@@ -10,11 +10,6 @@
 
 namespace abreast::cli {
 
-// As the replica would find only after the old state had been ended. `files` are the service's
-// program and libraries, for a machine that lacks them. Throws Error.
-void refuse_if_unlike(const config::Config& config, const replica::ServiceDescription& service,
-                      const store::Attachments& files);
-
 // All of it throws Error. Nothing is left of one that is dropped before begin().
 class NewHistory {
  public:

@@ -1,10 +1,8 @@
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include "cli/new_history.h"
-#include "config/storage_key.h"
+#include "cli/twin_trial.h"
 #include "daemon/loop/arbiter.h"
-#include "io/disk/open_files.h"
 
 namespace abreast::cli {
 namespace {
@@ -24,7 +22,7 @@ void restore_from(store::ArchiveReader& archive, const config::Config& config, b
   const replica::ServiceDescription service = service_in(archive.description());
   const store::Mark& mark = archive.mark();
   name_the_silent(refuse_if_state_lives(config));
-  refuse_if_unlike(config, service, archive.attachments());
+  twin_for(config, service, keep_files(service, archive.attachments()));
   if (!confirmed) confirm(config, mark);
   NewHistory history(config, service, mark, "an operator restored an archive");
   archive.copy_to(history.target(), show_progress("Restoring"));
@@ -38,26 +36,10 @@ void restore_from(store::ArchiveReader& archive, const config::Config& config, b
 }
 
 void restore(const config::Config& config, const fs::path& path, bool confirmed) {
-  const config::StorageKey key = config::load_storage_key(config.storage);
-  if (std::error_code unknown; fs::exists(path, unknown) && !fs::is_regular_file(path, unknown)) {
-    throw Error(fmt::format("{} is no regular file. Copy the archive into one, and restore that.",
-                            path.string()));
-  }
-  disk::OpenFiles file;
-  file.add(store::kArchiveName.text(),
-           Descriptor(or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string())),
-           path);
-  try {
-    store::ArchiveReader archive(file, key.bytes);
-    restore_from(archive, config, confirmed);
-  } catch (const store::Unusable& error) {
-    const char* flaw = error.condition == store::Condition::kWrongKey
-                           ? "was saved with another storage key. Give this machine that one"
-                       : error.condition == store::Condition::kTooNew
-                           ? "was saved by a later release. Run that one"
-                           : "is damaged, cut short, or no archive at all";
-    throw Error(fmt::format("{} {}. The service has been left as it was.", path.string(), flaw));
-  }
+  if (path == kPipe && !confirmed)
+    throw Error("An archive on the standard input needs --yes, since nothing can be asked there.");
+  read_archive(config, path,
+               [&](store::ArchiveReader& archive) { restore_from(archive, config, confirmed); });
 }
 
 }  // namespace

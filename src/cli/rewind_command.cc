@@ -7,6 +7,7 @@
 
 #include "cli/new_history.h"
 #include "cli/past_states.h"
+#include "cli/twin_trial.h"
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/restart_order.h"
@@ -132,7 +133,7 @@ void rewind(const config::Config& config, const Options& options) {
     throw Error(
         fmt::format("{} has no storage. Stop `abreast` there, and run this again.", member->name));
   replica::ServiceDescription service = service_in(state.survey.found.description);
-  refuse_if_unlike(config, service, {});
+  twin_for(config, service, keep_files(service, {}));
   demand_room_for_copy(config, state);
   const auto present = last_state_of(config.storage.folder, key.bytes, record.lineage);
   say_what_is_given_up(config, state, present);

@@ -8,11 +8,13 @@
 #include "cli/archives.h"
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
+#include "daemon/loop/last_archive.h"
 #include "daemon/loop/signs_of_life.h"
 #include "daemon/loop/stop_order.h"
 #include "guest/features.h"
 #include "io/disk/abandoned.h"
 #include "io/disk/open_files.h"
+#include "io/disk/pipe.h"
 #include "io/disk/ring_thread.h"
 #include "io/disk/whole_transfers.h"
 #include "io/launch/file_store.h"
@@ -27,6 +29,11 @@ namespace fs = std::filesystem;
 constexpr const char* kRolledBack =
     "etcd has been rolled back, so this machine's disk may lack what clients have been told. "
     "Start the service first.";
+
+struct Options {
+  bool even_if_stale = false;
+  bool skips_on_spare = false;
+};
 
 struct Checkpoint {
   uint64_t lineage = 0;
@@ -236,47 +243,71 @@ class Draft {
 };
 
 // On the day of a restore it would be too late to learn that.
-void name_rare_features(const replica::ServiceDescription& service) {
+void name_rare_features(const replica::ServiceDescription& service, FILE* report) {
   std::set<std::string> rare = service.fingerprint.features_used;
   guest::for_each_feature(guest::features_where([](auto& each) { return each.portable; }),
                           [&](const guest::Feature& each) { rare.erase(std::string(each.name)); });
   if (rare.empty()) return;
-  fmt::print("It can be restored only on a processor that has {}. See \"Twins\" in guests.md.\n",
+  fmt::print(report,
+             "It can be restored only on a processor that has {}. See \"Twins\" in guests.md.\n",
              fmt::join(rare, ", "));
 }
 
-void save(const config::Config& config, const fs::path& archive, bool even_if_stale) {
+// The record has a disk, and it is another's.
+bool is_spare(const config::Config& config) {
+  const replica::Record record = daemon::read_record(config).record.value_or(replica::Record{});
+  return !record.disks.empty() && record.disk_of(config.machine.name) == nullptr;
+}
+
+void save(const config::Config& config, const fs::path& archive, const Options& options) {
+  const bool to_pipe = archive == kPipe;
+  FILE* report = to_pipe ? stderr : stdout;
+  if (to_pipe && isatty(STDOUT_FILENO) != 0)
+    throw Error("The standard output is a terminal. Give a pipe, or the name of a file.");
+  if (to_pipe && options.skips_on_spare)
+    throw Error("--skip-on-spare would leave the pipe's reader an empty archive. Give a file.");
+  if (options.skips_on_spare && is_spare(config))
+    return fmt::print("This machine is no replica now, so nothing was saved.\n");
   const config::StorageKey key = config::load_storage_key(config.storage);
   // What clients were told before this, the disk has from now on.
-  const auto evidence = even_if_stale ? std::nullopt : std::optional(gather_evidence(config));
+  const auto evidence =
+      options.even_if_stale ? std::nullopt : std::optional(gather_evidence(config));
   if (evidence) await_checkpoint_of_log(config.storage, key.bytes, *evidence);
   disk::OpenFiles segments = disk::OpenFiles::segments_in(config.storage.folder);
   const Checkpoint checkpoint =
       evidence ? latest_of(segments, key.bytes, config, *evidence) : newest_on(segments, key.bytes);
   const store::Found& found = checkpoint.survey.found;
-  Draft draft(archive);
+  disk::Pipe pipe(STDOUT_FILENO, "the standard output");
+  const auto draft = to_pipe ? nullptr : std::make_unique<Draft>(archive);
   store::write_archive(segments, key.bytes, checkpoint.lineage, checkpoint.survey,
-                       kept_files(service_in(found.description)), draft.file,
+                       kept_files(service_in(found.description)),
+                       draft ? static_cast<store::Disk&>(draft->file) : pipe,
                        at_a_pace(show_progress("Saving")));
-  draft.publish();
-  fmt::print("Saved the state of {} in {}. Only this service's storage key can read it.\n",
-             time_of(found.mark), archive.string());
-  name_rare_features(service_in(found.description));
+  if (draft) draft->publish();
+  daemon::note_archive(Duration(found.mark.unix_ns) / 1ms);
+  fmt::print(report, "Saved the state of {} in {}. Only this service's storage key can read it.\n",
+             time_of(found.mark), to_pipe ? "the pipe" : archive.string());
+  name_rare_features(service_in(found.description), report);
 }
 
 }  // namespace
 
 void add_save_command(CLI::App& app) {
-  auto even_if_stale = std::make_shared<bool>();
+  auto options = std::make_shared<Options>();
+  CLI::App* command = add_archive_command(
+      app, "save", "Backs the service up to one file, an archive, while it serves",
+      [=](const config::Config& config, const config::Path& archive) {
+        save(config, archive, *options);
+      });
   // This gets a state off a disk that doesn't count, or without etcd. It is off because that state
   // may lack what clients were told, and has no gain to measure. Use it once no disk that counts is
   // left. journal/an-archive-is-restored-as-a-new-history.md
-  add_archive_command(app, "save", "Backs the service up to one file, an archive, while it serves",
-                      [=](const config::Config& config, const config::Path& archive) {
-                        save(config, archive, *even_if_stale);
-                      })
-      ->add_flag("--even-if-stale", *even_if_stale,
-                 "Saves whatever this machine's disk has, without asking etcd");
+  command->add_flag("--even-if-stale", options->even_if_stale,
+                    "Saves whatever this machine's disk has, without asking etcd");
+  // This lets one timer run on every machine. It is off because a person who asks for an archive
+  // must hear that there is none. journal/an-archive-is-restored-as-a-new-history.md
+  command->add_flag("--skip-on-spare", options->skips_on_spare,
+                    "Succeeds, and saves nothing, on a machine that is no replica");
 }
 
 }  // namespace abreast::cli

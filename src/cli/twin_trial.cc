@@ -1,7 +1,6 @@
 #include "cli/twin_trial.h"
 
 #include "cli/archives.h"
-#include "cli/doctor/trial.h"
 #include "daemon/loop/file_courier.h"
 #include "daemon/loop/releases.h"
 #include "daemon/loop/settings.h"
@@ -10,36 +9,52 @@ namespace abreast::cli {
 namespace {
 
 constexpr Duration kGuestStartsWithin = 30s;
+constexpr const char* kModeDiffers = "service.mode differs";
 
-std::optional<replica::Fingerprint> fingerprint_here(const config::Config& config,
-                                                     const replica::Release& release,
-                                                     launch::GuestFiles copies) {
+std::unique_ptr<doctor::Trial> start_here(const config::Config& config,
+                                          const replica::Release& release,
+                                          launch::GuestFiles copies) {
   auto options = daemon::with_release(daemon::guest_options(config), release);
   options.copies = std::move(copies);
   options.may_lack_folder = true;
-  const doctor::Trial trial(options, kGuestStartsWithin);
-  return trial.alive() ? std::optional(trial.process().fingerprint()) : std::nullopt;
+  return std::make_unique<doctor::Trial>(options, kGuestStartsWithin);
+}
+
+std::optional<std::string> obstacle_for(const doctor::Trial& guest,
+                                        const replica::ServiceDescription& service) {
+  if (!guest.alive()) return "its guest doesn't start";
+  return replica::obstacle_to_joining(guest.process().fingerprint(), service.fingerprint);
 }
 
 // A joiner is, unless its own settings and disk give the service's release and runtime.
 bool would_be_sent_files(const config::Config& config, const replica::Fingerprint& theirs) {
   if (!daemon::release_in(config.guest).can_stand_for(theirs.release)) return true;
   try {
-    const auto own = fingerprint_here(config, theirs.release, {});
-    return !own || replica::runtimes_differ(*own, theirs);
+    const auto own = start_here(config, theirs.release, {});
+    return !own->alive() || replica::runtimes_differ(own->process().fingerprint(), theirs);
   } catch (const Error&) {
     return true;
   }
 }
 
-}  // namespace
-
 std::optional<std::string> obstacle_to_running(const config::Config& config,
                                                const replica::ServiceDescription& service,
                                                launch::GuestFiles copies) {
-  if (service.mode != config.service.mode) return "service.mode differs";
-  const auto own = fingerprint_here(config, service.fingerprint.release, std::move(copies));
-  return own ? replica::obstacle_to_joining(*own, service.fingerprint) : "its guest doesn't start";
+  if (service.mode != config.service.mode) return kModeDiffers;
+  return obstacle_for(*start_here(config, service.fingerprint.release, std::move(copies)), service);
+}
+
+}  // namespace
+
+std::unique_ptr<doctor::Trial> twin_for(const config::Config& config,
+                                        const replica::ServiceDescription& service,
+                                        launch::GuestFiles copies) {
+  auto guest = start_here(config, service.fingerprint.release, std::move(copies));
+  const std::optional<std::string> obstacle =
+      service.mode != config.service.mode ? kModeDiffers : obstacle_for(*guest, service);
+  if (!obstacle) return guest;
+  throw Error("This machine cannot run that state: " + *obstacle +
+              ". Give it the saved service's settings.");
 }
 
 std::optional<std::string> obstacle_to_pairing(const config::Config& config,

@@ -80,6 +80,35 @@ class Archives(FaultTest):
         other.restart(30)
         self.assertEqual(ask(client, "next(numbers)"), first + 1)
 
+    def test_one_passes_through_pipes_and_gives_up_its_files_with_no_service(self):
+        lab, client = self.start_counter()
+        ask(client, "os.mkdir('/tmp/books'), os.chdir('/tmp/books'), next(numbers)")
+        ask(client, "os.pwrite(os.open('ledger', os.O_WRONLY | os.O_CREAT, 0o600), b'paid' * 50000, 1 << 20)")
+        ask(client, "os.link('ledger', 'same'), os.symlink('ledger', 'latest')")
+        program = lab.state().nodes["a"].command[0]
+
+        def shell(line):
+            words = line.format(abreast=program, archive=self.archive, file=lab.layout.configuration("a"))
+            return lab.run_on("a", ["sh", "-c", words])
+
+        self.assertEqual(lab.report("a", "status")["last_archive_unix_ms"], 0)
+        self.assert_succeeds(shell("{abreast} save - {file} | cat > {archive}"))
+        self.assertAlmostEqual(lab.report("a", "status")["last_archive_unix_ms"] / 1000, time.time(), -3)
+        self.end_replicas(lab)
+        self.assertIn("is whole", self.abreast(lab, "a", "verify").stdout)
+        listing = self.abreast(lab, "a", "extract", "--list")
+        self.assertRegex(listing.stdout, r"f 0600 +1248576 \S+ /tmp/books/ledger", listing.stderr)
+        books = (folder := self.archive.with_name("files")) / "tmp/books"
+        for command in ("verify -", f"extract - --to {folder}", "restore - --yes"):
+            self.assert_refused(shell("head -c -5000 {archive} | {abreast} " + command), "cut short")
+        self.assert_succeeds(self.abreast(lab, "a", "extract", "--to", str(folder)))
+        self.assertEqual((books / "latest").read_bytes(), bytes(1 << 20) + b"paid" * 50000)
+        self.assertTrue((books / "latest").is_symlink() and (books / "same").samefile(books / "ledger"))
+        self.assert_refused(self.abreast(lab, "a", "extract", "--to", str(folder)), "exists")
+        self.assert_succeeds(shell("cat {archive} | {abreast} restore - --yes"))
+        lab.restart(30)
+        self.assertEqual(ask(self.connect(lab, timeout_s=30), "next(numbers)"), 2)
+
     def test_a_client_that_connected_after_the_save_and_only_waits_is_reset(self):
         lab, earlier = self.start_counter()
         self.save(lab, "b")
@@ -266,6 +295,7 @@ class Archives(FaultTest):
         lab = self.start_lab(spares=1)
         backup = lab.status()["backup"]
         self.assert_refused(self.abreast(lab, "c" if backup == "b" else "b", "save"), f"Run this on a or {backup}")
+        self.assertIn("no replica", self.save(lab, "c" if backup == "b" else "b", "--skip-on-spare").stdout)
         self.assertFalse(self.archive.exists())
 
     def test_it_brings_its_program_along_for_machines_that_have_a_later_one(self):

@@ -43,6 +43,7 @@ class Trial {
   // Since the server began to listen.
   Duration longest_batch() const { return longest_batch_; }
   const launch::GuestProcess& process() const { return process_; }
+  launch::GuestProcess& process() { return process_; }
   std::string end_of_output() const;
 
  private:

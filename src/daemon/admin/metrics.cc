@@ -42,6 +42,7 @@ constexpr Plain kPlain[] = {
     {"stored_bytes", "/storage/stored_bytes", "What the store takes of this machine's disk."},
     {"written_bytes_total", "/storage/written_bytes_total", "Written to the store."},
     {"compactions_total", "/storage/compactions_total", "Whole images written to the store."},
+    {"last_archive_timestamp_seconds", "/last_archive_unix_ms", "Of the last state saved here."},
     {"serves_alone", "/serves_alone", "Whether an operator lets one machine answer alone."},
     {"kept_bytes", "/keeping/stored_bytes", "What this machine keeps of another's commits."},
     {"kept_limit_bytes", "/keeping/limit_bytes", "The most that it may keep."},

@@ -187,6 +187,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"advice", advice_of(status, machine)},
               {"risks", risks},
               {"storage", storage_fields(status.storage)},
+              {"last_archive_unix_ms", machine.last_archive_unix_ms},
               {"has_unsaved_order", status.has_unsaved_order},
               {"uses_input_log", status.uses_input_log},
               {"checkpoints_total", status.checkpoints},

@@ -24,6 +24,7 @@ struct MachineStatus {
   store::KeeperStatus keeping;
   uint64_t keeping_limit_bytes = 0;
   guest::Gauge disk;
+  int64_t last_archive_unix_ms = 0;
   uint64_t batched_protects = 0;
   uint64_t resync_done_bytes = 0;
   uint64_t resync_total_bytes = 0;

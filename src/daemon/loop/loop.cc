@@ -12,6 +12,7 @@
 #include "daemon/admin/status_json.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/hold_up_log.h"
+#include "daemon/loop/last_archive.h"
 #include "daemon/loop/limit_log.h"
 #include "daemon/loop/machine_advice.h"
 #include "daemon/loop/mount_advice.h"
@@ -425,6 +426,7 @@ Answer Loop::describe(bool with_histograms) {
     std::ranges::copy(advice_on_mounts(volumes, notes), std::back_inserter(machine.advice));
     machine.outdated_files = updates->replaced().size();
     machine.machine_memory = config::machine_memory();
+    if (storage.is_on()) machine.last_archive_unix_ms = last_archive_unix_ms();
     machine.disk =
         disk_room(storage, status.storage.stored_bytes, points_bytes, machine.image_bytes);
     return (with_histograms ? admin::measures_json : admin::status_json)(status, machine);

@@ -14,7 +14,7 @@ inline constexpr SegmentName kArchiveName{.lineage = 0, .number = 1};
 
 // Files that travel with the checkpoint, by their names.
 using Attachments = std::map<std::string, Buffer>;
-// Is called after each frame.
+// Is called after each frame. The total is 0 if it is not known.
 using OnProgress = std::function<void(uint64_t done_bytes, uint64_t total_bytes)>;
 // Takes the next changes of a checkpoint, and leaves the buffer empty.
 using OnChanges = std::function<void(Buffer&)>;
@@ -46,10 +46,11 @@ class ArchiveReader {
 
   // Only if all of the archive is sound does the lineage get its commit.
   void copy_to(const NewLineage& target, const OnProgress& on_progress);
+  // It returns only if all of the archive is sound.
+  void read_rest(const OnChanges& on_changes, const OnProgress& on_progress);
 
  private:
   SegmentReader::Frame next_frame();
-  void read_rest(const OnChanges& on_changes, const OnProgress& on_progress);
 
   Disk& file_;
   const Key& key_;
