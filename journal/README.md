@@ -20,4 +20,4 @@ repeated at their own commits, and the designs that lost then survive only as de
 | **The last copy** | [three seats](three-seats.md), [two seats hold each answer](two-seats-hold-each-answer.md), [a keeper is a process](a-keeper-is-a-process.md), [a fleet's upgrade](a-fleet-passes-through-a-store.md), [a second seat has the program](a-second-seat-has-the-program.md), [a late enrolment](a-late-enrolment.md), [when a service is down](when-a-service-is-down.md), [a cold start](a-cold-start-without-the-third-seat.md), [a seat changes hands](a-seat-changes-hands-without-the-primary.md), [a first cut overtook its resync](a-first-cut-overtook-its-resync.md), [a lone primary makes way](a-lone-primary-makes-way.md), [a spare that can be no twin still keeps](a-spare-that-can-be-no-twin-still-keeps.md), [a stored service stays stored](a-stored-service-stays-stored.md), [a stricter simulator](a-stricter-simulator.md), [a replaced file lost its blocks](a-replaced-file-lost-its-blocks.md), [a keeper knows its sender](a-keeper-knows-its-sender.md), [a vote waits for the partner](a-vote-waits-for-the-partner.md), [a revival outlasts its epoch](a-revival-outlasts-its-epoch.md), [a review of five tests](a-review-of-five-tests.md), [a founder's old disk](a-founders-old-disk-was-sure.md), [an operator's word is for one state](an-operators-word-is-for-one-state.md), [create and a stop beside a waiting seat](create-and-a-stop-beside-a-waiting-seat.md), [planted bugs after keepers](planted-bugs-after-keepers.md), [the verdicts that keepers still need](the-verdicts-that-keepers-still-need.md), [a review of the limits](a-review-of-the-limits.md), [a review of the keepers' tests](a-review-of-the-keepers-tests.md), [who recovers after a crash](the-machine-with-the-trial-recovers.md), [work that waits](work-that-waits-beside-these-files.md), [a reading of keepers](a-reading-of-keepers.md), [a test of keepers](a-test-of-keepers.md), [a keeper holds a tail](a-keeper-holds-a-tail.md), [stalls beside a keeper](stalls-beside-a-keeper.md), [models of keepers](models-of-keepers.md), [every way to end a state](every-way-to-end-a-state.md), [saving and restoring](an-archive-is-restored-as-a-new-history.md) |
 | **Failover** | [a pair outranks a lone replica](a-pair-outranks-a-lone-replica.md), [a hiccup costs no copy](a-hiccup-costs-no-copy.md), [what two machines cannot decide](what-two-machines-cannot-decide.md), [which losses have no fix](which-losses-have-no-fix.md), [the fast profile](the-fast-profile-waits-18-ms.md), [a cheap takeover](the-backups-table-outlasts-a-takeover.md), [a joiner's table](the-table-is-copied-before-the-first-cut.md) |
 | **Separate machines** | [an overlay](an-overlay-for-routed-networks.md), [the next hop](next-hops-follow-arp.md), [path MTU](icmp-is-numbered-input.md), [what protected means](protected-means-a-takeover-would-work.md), [unlike processors](unlike-processors.md), [gathering input](gathering-input.md), [sending words](sending-words-not-lines.md), [deferred and compressed deltas](deltas-are-deferred-and-compressed.md), [a primary that can't hear](a-primary-that-cannot-hear.md), [pacing a release](pacing-a-release.md), [throttling a resync](a-copy-that-gives-way.md), [a lock](a-lock-that-silenced-the-primary.md), [a full network](when-the-network-is-full.md), [Reno](the-link-uses-reno.md), [one slow path](one-slow-path.md), [input through an outage](input-outlasts-an-outage.md), [runs on tried machines](runs-on-machines-that-were-tried-first.md), [and on machines as they came](runs-on-machines-as-they-came.md), [and on machines whose paths dipped](runs-on-machines-whose-paths-dipped.md), [their summary](runs-on-machines-before-storage.md), [storage and a spare](storage-on-separate-machines.md), [keepers](keepers-on-separate-machines.md) |
-| **Operating** | [the storage key](the-storage-key.md), [deploys](a-deploy-changes-the-process-and-not-the-image.md), [handing sockets over](sockets-pass-in-tcps-own-terms.md), [upgrades](the-newer-release-adapts.md), [the manual, tried](each-change-from-the-manual-alone.md), [stopping](stopping-is-a-planned-power-cut.md), [logs drop lines](logs-drop-lines-and-never-wait.md), [limits in the image](limits-live-in-the-image.md), [running under systemd](running-under-systemd.md), [is the state really lost?](is-the-state-really-lost.md), [a long period](a-long-period.md), [revival](revival-of-a-stale-state.md) |
+| **Operating** | [the operator's probe](the-operators-probe-only-tells.md), [the storage key](the-storage-key.md), [deploys](a-deploy-changes-the-process-and-not-the-image.md), [handing sockets over](sockets-pass-in-tcps-own-terms.md), [upgrades](the-newer-release-adapts.md), [the manual, tried](each-change-from-the-manual-alone.md), [stopping](stopping-is-a-planned-power-cut.md), [logs drop lines](logs-drop-lines-and-never-wait.md), [limits in the image](limits-live-in-the-image.md), [running under systemd](running-under-systemd.md), [is the state really lost?](is-the-state-really-lost.md), [a long period](a-long-period.md), [revival](revival-of-a-stale-state.md) |

@@ -227,6 +227,13 @@ groups:
           summary: The server of {{ $labels.service }} takes no new client.
           runbook: runbook.md#abreastnotaccepting
 
+      - alert: AbreastProbeFailing
+        expr: max by (service) (abreast_probe_failing) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The server of {{ $labels.service }} fails its probe.
+          runbook: runbook.md#abreastprobefailing
+
       - alert: AbreastCallsRefused
         # By call, so that one which is known to be harmless can be silenced. A call's series
         # begins with its first refusal, and those from the server's start are left out.

@@ -158,6 +158,12 @@ void read_keys(Document& file, Config& config) {
   file.optional("timing.lag_limit_ms").duration(timing.lag_limit, 1ms, kLongestWait / 2);
   file.optional("timing.hold_limit_ms").duration(timing.hold_limit, 1ms, kLongestWait);
 
+  file.optional("probe.command").command(probe.command);
+  file.optional("probe.every_s").duration(probe.every, 1s, 3600s);
+  file.optional("probe.timeout_s").duration(probe.timeout, 1s, 30s);
+  file.optional("probe.command")
+      .must(probe.command.empty() || !config.in_fleet(), "be left out in a fleet");
+
   file.optional("http.enabled").flag(http.enabled);
   if (Key address = file.optional("http.address"); address.present()) {
     address.address(http.address.emplace());

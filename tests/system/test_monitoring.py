@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import subprocess
+import tempfile
 import threading
 import time
 from pathlib import Path
@@ -67,6 +68,20 @@ class Monitoring(SystemTest):
         self.assertTrue(0.1 < alone["abreast_takeover_gap_seconds"] < 2)
         self.assertAlmostEqual(alone["abreast_last_failover_timestamp_seconds"], time.time(), -2)
         self.check_documents(set(alone))
+
+    def test_the_operators_probe_shows_while_it_fails_and_changes_nothing(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        settings = [f'probe.command=["test", "!", "-e", "{folder}/wrong"]', "probe.every_s=1"]
+        lab = self.start_lab(storage=None, set=settings)
+        self.expect_health(lab, "a", 200, 200, 200)
+        (folder / "wrong").touch()
+        lab.wait_for("the failure", lambda _: lab.report("a", "status")["probe_failing"], 30)
+        self.expect_health(lab, "a", 200, 503, 200)
+        self.assertEqual(self.metrics(lab, "a")["abreast_probe_failing"], 1)
+        self.assertRegex(lab.output_of("a", "status"), "(?s)FAILS ITS PROBE.*exit status 1")
+        (folder / "wrong").unlink()
+        self.expect_health(lab, "a", 200, 200, 200)
+        self.assertEqual(lab.status()["epoch"], 1)
 
     def test_the_wait_for_slow_disks_shows_under_their_name_and_in_the_alerts_metric(self):
         lab = self.start_lab(storage="checkpoint", disk_sync=40)

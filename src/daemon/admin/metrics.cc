@@ -27,6 +27,7 @@ constexpr Plain kPlain[] = {
     {"serving", "/serving", "Whether this is the primary, and may answer clients."},
     {"protected", "/protected", "Whether this is one of a pair that would survive a failure."},
     {"not_accepting", "/not_accepting", "Whether the server has stopped taking new clients."},
+    {"probe_failing", "/probe_failing", "Whether the server fails the operator's probe."},
     {"twin_rests", "/twin_rests", "Whether races have made every answer wait for a checkpoint."},
     {"congested", "/congested", "Whether clients are waiting for a network that is full."},
     {"epoch", "/epoch", "Rises with each failover, switchover and dropped backup."},

@@ -126,6 +126,7 @@ const char* describe_neglect(const replica::Status& status, const MachineStatus&
 std::vector<std::string> advice_of(const replica::Status& status, const MachineStatus& machine) {
   std::vector<std::string> advice = machine.remarks.advice;
   std::ranges::copy(machine.advice, std::back_inserter(advice));
+  if (!machine.probe_failure.empty()) advice.push_back(machine.probe_failure);
   if (const char* neglect = describe_neglect(status, machine)) advice.emplace_back(neglect);
   if (const char* on_hearing = advice_on(status.hearing)) advice.emplace_back(on_hearing);
   for_each_gauge(machine, [&](const guest::LimitRow& row, const guest::Gauge& gauge) {
@@ -151,6 +152,7 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
                                ? Json()
                                : Json(words_for(status.obstacle).name)},
               {"not_accepting", describe_neglect(status, machine) != nullptr},
+              {"probe_failing", !machine.probe_failure.empty()},
               {"congested", status.congested},
               {"twin_rests", status.twin_rests},
               {"backup_hears", status.hearing == replica::Hearing::kNotAsked

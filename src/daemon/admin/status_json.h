@@ -17,6 +17,7 @@ struct MachineStatus {
   uint64_t outdated_files = 0;  // of the kept files, how many the disk has in another version
   launch::Remarks remarks;
   guest::Neglect neglect = guest::Neglect::kNone;
+  std::string probe_failure;        // a sentence, or nothing
   std::vector<std::string> advice;  // of the machine's own, beside the guest's
   std::vector<std::string> risks;   // beside the service's
   guest::Gauges gauges{};

@@ -45,7 +45,8 @@ std::string protection(const Json& status) {
 // The same, and whether clients are waiting for the network or the server.
 std::string verdict(const Json& status) {
   return protection(status) + (status.value("congested", false) ? ", CONGESTED" : "") +
-         (status.value("not_accepting", false) ? ", THE SERVER ACCEPTS NOBODY" : "");
+         (status.value("not_accepting", false) ? ", THE SERVER ACCEPTS NOBODY" : "") +
+         (status.value("probe_failing", false) ? ", THE SERVER FAILS ITS PROBE" : "");
 }
 
 std::string warmth_of_spare(const Json& status) {

@@ -66,6 +66,11 @@ void check_health(const Sample& sample, const char* field, Response& response) {
     return response.set_content("The main loop is not answering.\n", kText);
   }
   const Json& status = sample.measures;
+  if (field != nullptr && field == std::string_view("serving") &&
+      status.value("probe_failing", false)) {
+    response.status = 503;
+    return response.set_content("The server fails its probe.\n", kText);
+  }
   if (field == nullptr || status.at(field) == true) return response.set_content("ok\n", kText);
   response.status = 503;
   response.set_content(

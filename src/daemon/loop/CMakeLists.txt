@@ -6,7 +6,7 @@ abreast_library(host
           settings.cc signs_of_life.cc fleet_agent_loop.cc stray_signals.cc
           fleet_files.cc fleet_keeper_loop.cc guest_origin.cc hold_up_log.cc kept_record.cc limit_log.cc memory_watch.cc mount_advice.cc
           confinement.cc keeper_loop.cc preloader.cc questions.cc seat_environment.cc second_address.cc
-          machine_advice.cc
+          machine_advice.cc server_probe.cc
           resident_code.cc supervisor.cc upkeep.cc warm_copies.cc
           file_courier.cc guests.cc restart_order.cc stop_order.cc watchdog.cc
   USES admin disk fleet mirror tunnels web OpenSSL::Crypto PkgConfig::SYSTEMD)

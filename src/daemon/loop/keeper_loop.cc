@@ -62,6 +62,7 @@ Answer KeeperLoop::answer(const std::string& command) {
   if (command != "status" && command != "measures") throw Error(admin::kNotOnKeeper);
   admin::MachineStatus machine{.name = config_.machine.name,
                                .service = config_.service.name,
+                               .probe_failure = probe_.failure(),
                                .advice = environment_.advice(node_),
                                .keeping = environment_.keeper_status(),
                                .keeping_limit_bytes = environment_.keeping_limit_bytes(),

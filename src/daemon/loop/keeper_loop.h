@@ -5,6 +5,7 @@
 #include "daemon/admin/web.h"
 #include "daemon/loop/keeper_environment.h"
 #include "daemon/loop/questions.h"
+#include "daemon/loop/server_probe.h"
 #include "daemon/loop/watchdog.h"
 
 namespace abreast::daemon {
@@ -31,6 +32,7 @@ class KeeperLoop {
   Answer answer(const std::string& command);
 
   const config::Config& config_;
+  ServerProbe probe_{config_.probe};  // it ends last, since that waits for its command
   KeeperEnvironment environment_;
   replica::Node node_;
   std::atomic<Time> turned_at_ = Clock::now();

@@ -385,6 +385,7 @@ Answer Loop::describe(bool with_histograms) {
       .release = environment_.guest_release(),
       .remarks = environment_.guest().remarks(),
       .neglect = environment_.guest().neglect(),
+      .probe_failure = probe_.failure(),
       .advice = environment_.advice(node_),
       .gauges = environment_.guest().gauges(),
       .keeping = environment_.keeper_status(),

@@ -9,6 +9,7 @@
 #include "daemon/loop/intake.h"
 #include "daemon/loop/questions.h"
 #include "daemon/loop/real_environment.h"
+#include "daemon/loop/server_probe.h"
 #include "io/packet/pcap_writer.h"
 
 namespace abreast::daemon {
@@ -60,6 +61,7 @@ class Loop {
   const char* flaw_of_runtime(const replica::Status& status);
 
   const config::Config& config_;
+  ServerProbe probe_{config_.probe};  // it ends last, since that waits for its command
   RealEnvironment environment_;
   replica::Node node_;
   Intake intake_{environment_.port(), environment_.link(), node_,
