@@ -85,8 +85,8 @@ class Shortages(LastCopyTest):
 
     def start_never_joined(self, may_fit=False, **options):
         """A first join needs the most: it also sets up the tracking of writes."""
-        # Saving has threads of its own. No stack of a helper's, or of one that has ended, may be left for a join.
-        leaves_no_stack = self.storage != "none" and not may_fit
+        # Saving, also for a keeper, has threads of its own. No stack of a helper's, or of one that has ended, may be left for a join.
+        leaves_no_stack = not may_fit
         lab = self.start_lab(unstarted=True, **({"set": ["machine.spin_us=0"]} if leaves_no_stack else options))
         with State.edit(lab.layout) as state:
             if leaves_no_stack:

@@ -352,9 +352,10 @@ class Commands(CounterTest):
 
     def test_create_finds_a_lone_primary_that_has_lost_only_etcd(self):
         lab, _ = self.start_counter()
-        lab.kill("b")
+        # b's replica stays down: one that had joined in time would be refused for having the state itself.
+        lab.fault("stop b")
+        lab.wait_for("a lone primary", lambda now: now["serving"] and now["backup"] is None and not now["machines"]["b"])
         self.assert_succeeds(lab.run_on("a", ["ip", "link", "set", ARBITER, "down"]))
-        lab.fault("restart")
         self.assert_silent(lab, 1)
         self.assert_refused(lab.abreast("b", *AFRESH), "a is alive")
 
