@@ -203,6 +203,13 @@ BENCHMARKS = {
         seconds=30,
         targets={"serving_s": 15, "protected_s": 30},
     ),
+    "rewind": Benchmark(
+        "1 GiB of cards, taken back to each of three restore points",
+        storage.rewind,
+        FAR | {"fill": True, "cards": 1 << 22, "set": ["storage.point_every_s=5"]},
+        seconds=9,
+        targets={"over_power_cut": 2},
+    ),
     "endurance-fast": Benchmark(
         "thirty minutes with fast timing, in which no alarm should be false",
         false_alarms,
