@@ -39,10 +39,10 @@ void demand_room_for_copy(const config::Config& config, const PastState& state) 
                           (2 * bytes >> 20) + 1, config.storage.folder.string()));
 }
 
-void say_what_is_given_up(const config::Config& config, const PastState& state,
-                          const std::optional<store::Found>& present) {
-  const Duration last(present ? present->mark.unix_ns : wall_clock().count());
-  const std::chrono::duration<double> span = last - Duration(state.survey.found.mark.unix_ns);
+// By the clock, since this disk may be far behind the service.
+void say_what_is_given_up(const config::Config& config, const PastState& state) {
+  const std::chrono::duration<double> span =
+      wall_clock() - Duration(state.survey.found.mark.unix_ns);
   fmt::print(stderr,
              "This takes {} back to {}, and resets every connection.\n"
              "It gives up all that clients were told in the {:.1f} s since, and from now on.\n{}\n",
@@ -135,13 +135,13 @@ void rewind(const config::Config& config, const Options& options) {
   replica::ServiceDescription service = service_in(state.survey.found.description);
   twin_for(config, service, keep_files(service, {}));
   demand_room_for_copy(config, state);
-  const auto present = last_state_of(config.storage.folder, key.bytes, record.lineage);
-  say_what_is_given_up(config, state, present);
+  say_what_is_given_up(config, state);
   name_the_silent(daemon::take_census(config));
   if (!options.confirmed) demand_service_name(config);
 
   // What has happened since stays on record.
-  if (present) service.history = service_in(present->description).history;
+  if (const auto present = last_state_of(config.storage.folder, key.bytes, record.lineage))
+    service.history = service_in(present->description).history;
   note_event(service.history, "rewound", "the service went back to " + time_of_state(state),
              wall_clock() / 1ms);
   store::Mark mark = state.survey.found.mark;

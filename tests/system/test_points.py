@@ -33,9 +33,12 @@ class PointsTest(SystemTest):
 
 
 class Points(PointsTest):
-    def test_each_replica_takes_one_before_a_deploy_and_a_restart_and_keeps_it_through_a_power_cut(self):
+    def test_each_replica_takes_one_before_each_change_and_keeps_it_through_a_power_cut(self):
         lab = self.start_lab(guest=obliging.COMMAND)
         self.assertIn("no restore point", lab.output_of("a", "points"))
+        ask(self.connect(lab, 30), "int(__import__('signal').signal(1, lambda *_: None))")
+        lab.command("abreast", "primary", "signal", "HUP", "--unrehearsed")
+        self.wait_for_point(lab, "a", "signal")
         self.deploy(lab)
         deploys = {machine: self.wait_for_point(lab, machine, "deploy") for machine in "ab"}
         lab.wait_protected(30)
@@ -114,7 +117,7 @@ class Rewinds(PointsTest):
         self.assertRegex(unconfirmed.stderr, r"(?s)in the [\d.]+ s since.*nothing was changed")
         self.assertEqual((ask(client, "ledger"), lab.status()["epoch"]), ([1], before))
 
-    def cut_power_in_a_rewind(self, sign):
+    def break_off_a_rewind(self, sign, cuts_power=True):
         """The old history keeps its connections, and the new one resets them."""
         lab, client = self.start()
         moment = self.pay(client, 1)
@@ -122,10 +125,15 @@ class Rewinds(PointsTest):
         program = lab.state().nodes["a"].command[0]
         words = [program, "rewind", lab.layout.configuration("a"), "--to", moment, "--yes"]
         with subprocess.Popen(lab.layout.on("a", words), start_new_session=True) as command:
-            lab.wait_for(sign, lambda _: sign in lab.log("a"), 60)
+            while sign not in lab.log("a"):  # a look at the status would often take too long
+                self.assertTrue(command.poll() is None or sign in lab.log("a"))
+                time.sleep(0.005)
             os.killpg(command.pid, signal.SIGKILL)
-        lab.fault("kill all")
-        lab.restart(60)
+        if cuts_power:
+            lab.fault("kill all")
+            lab.restart(60)
+        else:
+            lab.wait_for("the replicas' end", lambda _: all("restarts the server" in lab.log(each) for each in "ab"))
         if self.ledger(lab) == [1, 2]:
             self.assertEqual(ask(client, "ledger"), [1, 2])
         else:
@@ -133,7 +141,10 @@ class Rewinds(PointsTest):
             self.assertRaises(ConnectionResetError, ask, client, "1")
 
     def test_a_power_cut_once_it_is_ordered_leaves_one_history_whole(self):
-        self.cut_power_in_a_rewind("takes the service back")
+        self.break_off_a_rewind("takes the service back")
 
     def test_so_does_one_once_the_replicas_have_ended(self):
-        self.cut_power_in_a_rewind("restarts the server")
+        self.break_off_a_rewind("restarts the server")
+
+    def test_so_does_the_death_of_the_command_alone(self):
+        self.break_off_a_rewind("takes the service back", cuts_power=False)
