@@ -1,5 +1,7 @@
 # Bug 168: a write that took no fault event escaped tracking
 
+[A later decision](a-watch-on-the-address-spaces-lock.md) makes the third fix's search rare.
+
 Found by: outside testing, with a program of its own.
 
 **How it showed.** A debugger writes one byte to the primary's server through `/proc/PID/mem`. The server then writes a second byte of that page, and tells a client all of it: `[1, 7, 9]`. After a failover the page is `[1, 0, 0]`.

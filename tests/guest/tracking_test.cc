@@ -1,6 +1,9 @@
 // A real guest's writes, followed as the mirror follows them, with a fault log that overflows.
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/ptrace.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
@@ -220,6 +223,100 @@ TEST_F(Scrubbing, AWriteThatLeavesThePageProtectedIsFoundByComparison) {
   });
   EXPECT_EQ(missed, PageList{page_});
 }
+
+class Watching : public Scrubbing, public testing::WithParamInterface<config::Tracking> {
+ protected:
+  Watching() : Scrubbing(GetParam()) {}
+
+  void SetUp() override {
+    eventually([&] {
+      cut();
+      return image_.stray_report().watch != "off";
+    });
+    ASSERT_EQ(image_.stray_report().watch, "on");
+    eventually([&] { return !cut_searches(); });
+  }
+
+  bool cut_searches() {
+    const uint64_t before = image_.stray_report().searches;
+    cut();
+    return image_.stray_report().searches != before;
+  }
+
+  void expect_next_cut_has(uint8_t value) {
+    EXPECT_TRUE(cut_searches());
+    EXPECT_EQ(image_.image().shadow_page(page_)[1], value);
+  }
+};
+
+TEST_P(Watching, TheGuestsOwnWritesCostNoSearchAndNoneIsLost) {
+  run_until("wrote all");
+  eventually([&] {  // `ps` and Linux's own threads come by now and then.
+    poke(7);
+    cut();
+    settle();  // The guest takes its own lock to protect that page.
+    return !cut_searches();
+  });
+  EXPECT_EQ(pages_that_differ(), 0);
+}
+
+TEST_P(Watching, SeesProcessVmWritev) {
+  poke(7);
+  expect_next_cut_has(7);
+}
+
+TEST_P(Watching, SeesAWriteToTheFileOfItsMemory) {
+  const std::string path = "/proc/" + std::to_string(guest_.pid()) + "/mem";
+  const Descriptor memory(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  eventually([&] { return !cut_searches(); });
+  ASSERT_EQ(pwrite(memory.get(), "\7", 1, reinterpret_cast<off_t>(address_of_page() + 1)), 1);
+  expect_next_cut_has(7);
+}
+
+TEST_P(Watching, SeesPtrace) {
+  ASSERT_EQ(ptrace(PTRACE_SEIZE, guest_.pid(), 0, 0), 0);
+  ASSERT_EQ(ptrace(PTRACE_INTERRUPT, guest_.pid(), 0, 0), 0);
+  ASSERT_EQ(waitpid(guest_.pid(), nullptr, 0), guest_.pid());
+  ASSERT_EQ(ptrace(PTRACE_POKEDATA, guest_.pid(), address_of_page(), 0x700), 0);
+  ASSERT_EQ(ptrace(PTRACE_DETACH, guest_.pid(), 0, 0), 0);
+  expect_next_cut_has(7);
+}
+
+TEST_P(Watching, SeesAWriteFromEachProcessorAndAfterMoreThanItsRingsHold) {
+  cpu_set_t allowed;
+  ASSERT_EQ(sched_getaffinity(0, sizeof allowed, &allowed), 0);
+  uint8_t value = 0;
+  for (int processor = 0; processor < CPU_SETSIZE; ++processor) {
+    if (!CPU_ISSET(processor, &allowed)) continue;
+    settle();
+    cut();
+    std::jthread([&] {
+      cpu_set_t one{};
+      CPU_SET(processor, &one);
+      ASSERT_EQ(sched_setaffinity(0, sizeof one, &one), 0);
+      ++value;
+      for (int time = 0; time < 1024; ++time) poke(value);
+    }).join();
+    expect_next_cut_has(value);
+  }
+}
+
+// No later search would find the page, and the guest's own writes to it would take no fault.
+TEST_P(Watching, APageThatIsWrittenJustAfterItWasProtectedStaysTracked) {
+  poke(7);
+  cut();
+  image_.take_some(pages_);
+  guest_.wake_core(0);
+  const guest::ProtectionQueue& queue = guest_.protection_queue(0);
+  eventually([&] { return queue.done == queue.asked; });
+  poke(8);
+  expect_next_cut_has(8);
+  image_.take_all(pages_);
+  EXPECT_GT(std::ranges::count(pages_, page_), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Watching,
+                         testing::Values(config::Tracking::kLog, config::Tracking::kCompare));
 
 class Unmapping : public Scrubbing {
  protected:

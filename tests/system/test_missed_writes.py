@@ -23,6 +23,7 @@ class MissedWrites(FaultTest):
         self.assertIsNone(obliging.ask(connection, SETUP.format(ballast_mib=ballast_mib, stretches=stretches)))
         address = obliging.ask(connection, "address")
         lab.wait_protected()
+        self.await_watches(lab)
         for _ in range(3):  # until the page is protected again
             lab.checkpoint()
         status = lab.status()
@@ -31,6 +32,14 @@ class MissedWrites(FaultTest):
             memory.seek(address + 1)
             memory.write(b"\x07")
         return lab, connection, machine
+
+    def await_watches(self, lab):
+        def are_on(_):
+            lab.checkpoint()
+            status = lab.status()
+            return all(status["machines"][status[role]]["stray_watch"] == "on" for role in ("primary", "backup"))
+
+        lab.wait_for("both watches", are_on)
 
     def await_repair(self, lab, machine):
         def is_counted(_):

@@ -71,6 +71,7 @@ constexpr Plain kPlain[] = {
     {"outdated_files", "/outdated_files", "That the server runs, and the disk has since replaced."},
     {"scrubbed_pages_total", "/scrubbed_pages_total", "Checked for writes that were missed."},
     {"missed_pages_total", "/missed_pages_total", "Found to have one, and repaired."},
+    {"stray_searches_total", "/stray_searches_total", "Pauses that read all page tables."},
     {"patched_writes_total", "/patched_writes_total", "Noted by patched stores."},
     {"write_faults_total", "/write_faults_total", "The guest's page faults, as logged."},
     {"takeover_gap_seconds", "/takeover/gap_ms", "From the old primary's last sign until serving."},

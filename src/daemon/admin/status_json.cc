@@ -219,6 +219,8 @@ Json status_fields(const replica::Status& status, const MachineStatus& machine) 
               {"capture_packets_dropped_total", machine.capture_packets_dropped},
               {"scrubbed_pages_total", machine.scrubbed_pages},
               {"missed_pages_total", machine.missed_pages},
+              {"stray_searches_total", machine.stray_searches},
+              {"stray_watch", machine.stray_watch},
               {"patched_writes_total", machine.patched_writes},
               {"write_faults_total", machine.write_faults},
               {"images_verified_total", machine.images_equal + machine.images_different},

@@ -35,6 +35,8 @@ struct MachineStatus {
   uint64_t images_different = 0;
   uint64_t scrubbed_pages = 0;
   uint64_t missed_pages = 0;
+  uint64_t stray_searches = 0;
+  std::string stray_watch;
   uint64_t patched_writes = 0;
   uint64_t write_faults = 0;
   uint64_t frames_not_received = 0;

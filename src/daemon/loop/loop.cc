@@ -399,6 +399,8 @@ Answer Loop::describe(bool with_histograms) {
       .images_different = verdicts.different,
       .scrubbed_pages = environment_.scrub_counts().scrubbed_pages,
       .missed_pages = environment_.scrub_counts().missed_pages,
+      .stray_searches = environment_.stray_report().searches,
+      .stray_watch = environment_.stray_report().watch,
       .patched_writes = environment_.patched_writes(),
       .write_faults = environment_.guest_faults(),
       .frames_not_received = frames.receive_drops,

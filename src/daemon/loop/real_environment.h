@@ -43,6 +43,9 @@ class RealEnvironment final : public SeatEnvironment {
   dirty::Scrubber::Counts scrub_counts() const {
     return image_ ? image_->scrub_counts() : dirty::Scrubber::Counts{};
   }
+  dirty::StraySearch::Report stray_report() const {
+    return image_ ? image_->stray_report() : dirty::StraySearch::Report{};
+  }
   bool uses_shadow() const { return uses_shadow_; }
   // Only for a primary without a backup, whose answers need no commit.
   void give_up_shadow();

@@ -1,9 +1,12 @@
 #include "io/dirty/fault_events.h"
 
+#include <fcntl.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include <atomic>
 #include <csignal>
 #include <mutex>
 
@@ -14,8 +17,9 @@ namespace abreast::dirty {
 namespace {
 
 struct Request {
-  pid_t pid;
-  FaultKind kind;
+  int target;
+  uint32_t is_trace;
+  uint32_t kind;  // a FaultKind or a Trace
 };
 
 // An errno, and beside a 0 the descriptor.
@@ -35,20 +39,65 @@ struct Reply {
 
 int to_helper = -1;
 
-// The event that counts all faults comes before the kernel deals with one. A page protected on
-// hearing of that could be unprotected again by the very same fault, and never be heard of.
-int open_here(Request request) {
-  perf_event_attr event{};
+int open_event(perf_event_attr event, pid_t pid, int processor) {
   event.size = sizeof event;
-  event.type = PERF_TYPE_SOFTWARE;
-  event.config = request.kind == FaultKind::kMinor ? PERF_COUNT_SW_PAGE_FAULTS_MIN
-                                                   : PERF_COUNT_SW_PAGE_FAULTS_MAJ;
   event.sample_period = 1;
-  event.sample_type = PERF_SAMPLE_IP | PERF_SAMPLE_ADDR;
   event.watermark = 1;
   event.wakeup_watermark = FaultLog::kUsualRingBytes;  // nobody sleeps on it
   return static_cast<int>(
-      syscall(SYS_perf_event_open, &event, request.pid, -1, -1, PERF_FLAG_FD_CLOEXEC));
+      syscall(SYS_perf_event_open, &event, pid, processor, -1, PERF_FLAG_FD_CLOEXEC));
+}
+
+// The event that counts all faults comes before the kernel deals with one. A page protected on
+// hearing of that could be unprotected again by the very same fault, and never be heard of.
+int open_faults(pid_t pid, FaultKind kind) {
+  perf_event_attr event{};
+  event.type = PERF_TYPE_SOFTWARE;
+  event.config =
+      kind == FaultKind::kMinor ? PERF_COUNT_SW_PAGE_FAULTS_MIN : PERF_COUNT_SW_PAGE_FAULTS_MAJ;
+  event.sample_type = PERF_SAMPLE_IP | PERF_SAMPLE_ADDR;
+  return open_event(event, pid, -1);
+}
+
+// systemd mounts tracefs. Without that, a mount that is attached nowhere serves for the moment.
+Descriptor open_tracefs() {
+  Descriptor folder(open("/sys/kernel/tracing/events/..", O_PATH | O_CLOEXEC));
+  if (folder || errno != ENOENT) return folder;
+  const Descriptor system(fsopen("tracefs", FSOPEN_CLOEXEC));
+  if (!system || fsconfig(system.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) return {};
+  return Descriptor(fsmount(system.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_RDONLY));
+}
+
+// Or 0, with errno set.
+uint64_t read_tracepoint_id(const char* path) {
+  const Descriptor root = open_tracefs();
+  const Descriptor file(root ? openat(root.get(), path, O_RDONLY | O_CLOEXEC) : -1);
+  std::array<char, 16> text{};
+  if (!file || read(file.get(), text.data(), text.size() - 1) < 0) return 0;
+  return std::strtoul(text.data(), nullptr, 10);
+}
+
+int open_trace(Trace trace, int target) {
+  // To end a mount takes Linux a while, so each is read only once.
+  static std::array<std::atomic<uint64_t>, 2> ids;
+  const bool is_hotplug = trace == Trace::kHotplugs;
+  std::atomic<uint64_t>& id = ids[is_hotplug ? 1 : 0];
+  const char* path =
+      is_hotplug ? "events/cpuhp/cpuhp_exit/id" : "events/mmap_lock/mmap_lock_acquire_returned/id";
+  if (id == 0) id = read_tracepoint_id(path);
+  if (id == 0) return -1;
+  perf_event_attr event{};
+  event.type = PERF_TYPE_TRACEPOINT;
+  event.config = id;
+  event.disabled = 1;
+  if (trace != Trace::kLocksOfThread) return open_event(event, -1, target);
+  event.sample_type = PERF_SAMPLE_RAW;
+  return open_event(event, target, -1);
+}
+
+int open_here(Request request) {
+  return request.is_trace != 0 ? open_trace(static_cast<Trace>(request.kind), request.target)
+                               : open_faults(request.target, static_cast<FaultKind>(request.kind));
 }
 
 [[noreturn]] void be_helper(int socket) {
@@ -77,10 +126,7 @@ int open_here(Request request) {
   _exit(0);
 }
 
-}  // namespace
-
-int open_fault_event(pid_t pid, FaultKind kind) {
-  const Request request{pid, kind};
+int open_anywhere(Request request) {
   if (to_helper < 0) return open_here(request);
   static std::mutex one_at_a_time;
   const std::lock_guard turn(one_at_a_time);
@@ -95,6 +141,16 @@ int open_fault_event(pid_t pid, FaultKind kind) {
     std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
   errno = reply.error != 0 ? reply.error : EMFILE;
   return fd;
+}
+
+}  // namespace
+
+int open_fault_event(pid_t pid, FaultKind kind) {
+  return open_anywhere({pid, 0, static_cast<uint32_t>(kind)});
+}
+
+int open_trace_event(Trace trace, int thread_or_processor) {
+  return open_anywhere({thread_or_processor, 1, static_cast<uint32_t>(trace)});
 }
 
 void start_fault_event_helper() {

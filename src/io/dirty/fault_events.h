@@ -1,5 +1,6 @@
-// Opens the kernel's events for a process's page faults. That takes a capability which leads to
-// root, so a process that is about to give it up leaves the job to a helper.
+// Opens the kernel's events for a process's page faults, and those of a LockWatch. That takes a
+// capability which leads to root, so a process that is about to give it up leaves the job to a
+// helper.
 #pragma once
 
 #include <sys/types.h>
@@ -10,8 +11,16 @@ namespace abreast::dirty {
 
 enum class FaultKind : uint32_t { kMinor, kMajor };
 
-// Returns as open() does. For any thread.
+enum class Trace : uint32_t {
+  kLocksOfThread,  // of address spaces, with the tracepoint's fields
+  kLocks,          // those on one processor, with no fields
+  kHotplugs,       // the steps by which processors come and go, likewise
+};
+
+// Both return as open() does. For any thread.
 int open_fault_event(pid_t pid, FaultKind kind);
+// It is not yet enabled.
+int open_trace_event(Trace trace, int thread_or_processor);
 
 // From now on a child opens them, with the capabilities that this process has now. The child does
 // nothing else, and ends with this process. Call it while there is only one thread.

@@ -1,12 +1,15 @@
 // Finds the pages that have lost their protection with no fault event, as by a debugger's write.
 //
-// Nothing but the page tables tells of them, so each cut reads all the tables of every core.
-// journal/bug-168-a-write-without-a-fault-escaped-tracking.md has the cost.
+// Only the page tables tell which they are, and to read all the tables of every core takes long:
+// journal/bug-168-a-write-without-a-fault-escaped-tracking.md. So that is done only if a LockWatch
+// can't say that the guest has been left alone.
 #pragma once
 
 #include <deque>
+#include <mutex>
 #include <optional>
 
+#include "io/dirty/lock_watch.h"
 #include "io/dirty/thread_pool.h"
 #include "io/dirty/write_protection.h"
 
@@ -15,10 +18,34 @@ namespace abreast::dirty {
 // For one thread at a time. It starts helpers once the guest is large.
 class StraySearch {
  public:
-  // For each core, the pages that are mapped and unprotected. There must be a core.
-  std::vector<checkpoint::PageList> find_unprotected(std::deque<WriteProtection>& cores);
+  struct Found {
+    std::vector<checkpoint::PageList> unprotected;  // for each core, those that are mapped
+    bool is_final = false;                          // they may never be looked for again
+  };
+  struct Report {
+    uint64_t searches = 0;
+    std::string watch = "off";  // or "on", or why it can't be
+  };
+
+  // Finds nothing, unless there may be a new stray. There must be a core.
+  Found find(std::deque<WriteProtection>& cores);
+  // The next find() reads the tables whatever the watch says, and so throws if the guest is gone.
+  void insist() { must_search_ = true; }
+  // The cores are about to be others.
+  void forget_cores() { watch_.reset(); }
+
+  // For any thread.
+  Report report() const;
 
  private:
+  LockWatch::Sight look(const std::deque<WriteProtection>& cores);
+  std::vector<checkpoint::PageList> search(std::deque<WriteProtection>& cores);
+
+  // It begins with the first search, so a spare has none.
+  std::optional<LockWatch> watch_;
+  bool must_search_ = false;
+  mutable std::mutex report_mutex_;
+  Report report_;
   // They cover the whole image however old they are. Old ones only share the work out unevenly.
   WriteProtection::Slices slices_;
   Time slice_again_at_{};

@@ -77,6 +77,7 @@ void fill_page_tables(const launch::GuestProcess& guest) {
 
 void TrialImage::take_written() {
   PageList pages;
+  image_.doubt_guest();
   image_.take_all(pages);
   touched_.insert(touched_.end(), pages.begin(), pages.end());
 }

@@ -32,6 +32,7 @@ constexpr PagemapScan kMapped{.flags = 0,
 
 WriteProtection::WriteProtection(const launch::GuestProcess& guest, size_t core, bool unmaps)
     : guest_(guest),
+      pid_(guest.pid_of(core)),
       unmaps_(unmaps),
       regions_(guest.layout()),
       userfault_(guest.userfault_fd(core)) {
@@ -48,8 +49,12 @@ WriteProtection::WriteProtection(const launch::GuestProcess& guest, size_t core,
                             .mode = UFFDIO_REGISTER_MODE_WP};
     acquire(ioctl(userfault_.get(), UFFDIO_REGISTER, &request), action);
   }
-  std::string path = "/proc/" + std::to_string(guest.pid_of(core)) + "/pagemap";
+  std::string path = "/proc/" + std::to_string(pid_) + "/pagemap";
   pagemap_ = Descriptor(acquire(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path));
+}
+
+Space WriteProtection::space() const {
+  return {pid_, Descriptor(fcntl(userfault_.get(), F_DUPFD_CLOEXEC, 0))};
 }
 
 void WriteProtection::leave_out_noted_pages() {

@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "guest/pagemap_scan.h"
+#include "io/dirty/lock_watch.h"
 #include "io/launch/guest_process.h"
 #include "protocol/checkpoint/extent.h"
 
@@ -33,6 +34,10 @@ class WriteProtection {
   WriteProtection(const launch::GuestProcess& guest, size_t core, bool unmaps = false);
   // The calls that protect or unprotect then do nothing, and take_written() can't be used.
   bool unmaps() const { return unmaps_; }
+  // It has no userfaultfd if this process is out of descriptors.
+  Space space() const;
+  // Returns once whatever was at work on this core's page tables has finished.
+  void await_other_users() const { await_lock_holders(userfault_); }
 
   // From now on the pages that the runtime reports by itself are neither protected nor given.
   void leave_out_noted_pages();
@@ -80,6 +85,7 @@ class WriteProtection {
   void protect(const Stretches& stretches, const std::function<void()>& between_steps);
 
   const launch::GuestProcess& guest_;
+  const pid_t pid_;
   const bool unmaps_;
   std::vector<launch::Region> regions_;
   Stretches covered_;

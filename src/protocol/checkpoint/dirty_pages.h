@@ -28,6 +28,8 @@ class DirtyPages {
       : first_batched_(first_batched), unmaps_(unmaps) {}
 
   void dirtied(PageNumber page, Time now);
+  // Each of these will be protected anew, even if that is under way already.
+  void found_unprotected(Pages pages, Time now);
   // Just these are dirty, apart from those that are being protected.
   void replace(Pages pages);
 

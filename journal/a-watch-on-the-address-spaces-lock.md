@@ -1,0 +1,47 @@
+# A watch on the address space's lock
+
+## The problem
+
+Since [bug 168](bug-168-a-write-without-a-fault-escaped-tracking.md), each cut read all of the guest's page tables, in case a debugger had lifted a page's protection.
+That was [nine tenths of each pause](where-the-main-loads-time-goes.md), 2 to 3 ms for 4 GiB, and it nearly never found anything.
+
+## The design
+
+`/proc/PID/mem`, `process_vm_writev` and `ptrace` all lift a protection while they hold the address space's lock. Outside testing found that the tracepoints of that lock show all three, on Linux 6.1 too.
+So a cut searches only if something other than the guest has taken the lock since the last. Its prototype differs from what was built:
+
+| question | the prototype | built | why |
+|---|---|---|---|
+| Is the writer still at work? | It counted acquisitions and releases. | A cut that has seen one takes the lock for writing, by a `UFFDIO_REGISTER` of nothing, and then searches. | A lost event spoils a count for good. And one tracepoint costs other programs half as much as two. |
+| Lost events | Rings of 256 KiB, and blind for ever after an overflow | Rings of one page that overwrite themselves. Only the head is read. | Nothing can be lost. 32 processors lock 0.5 MiB, where they would lock 16. |
+| The search's own locks | It passed over its whole process. | The kernel's filter passes over a thread only while that has the name `abreast-search`. | Filling a joiner's page tables is a foreign access too. |
+| Several cores | not watched | One filter names all the spaces. | The count of events doesn't grow with the cores. |
+| Processors that come and go | not watched | `cpuhp_exit` is watched too, and the watch is then made anew. | An event ends for good with its processor, as in a suspend. |
+| Setting up | in the first pause | on a thread of its own, while cuts go on searching | The first event takes 4 to 60 ms to open, and the last 60 to 150 to close. |
+| A later Linux may lock otherwise | | Each watch first sees all three writes to a child, and the lock of each space. | Otherwise the search stays. |
+
+A BPF program could count in one word, for all processors. It was not tried: it would take more privileges, and another library.
+
+## What the search had hidden
+
+- **A page that lost its protection just after the guest had put it back** was given to that cut as usual, and then forgotten. The next cut's search found it again. Now there may be no next, so all that a search finds is protected anew.
+- **A deploy's trial** learnt from the search that its guest had died with its notes unpublished. It still searches.
+- My first watch never began: to read `pagemap` takes the lock twice, and I had demanded one record. Each cut searched, and the log said why.
+
+## What it costs other programs
+
+Every address space's lock on the machine passes the filter. These are the best of nine runs of a small program, on an idle EPYC with Linux 6.18.
+
+| watches on the machine | 0 | 1 | 2 | 50 |
+|---|---|---|---|---|
+| `mmap` and `munmap` of a page, µs | 4.4 | 5.3 | 5.3 | 9.7 |
+| a page fault, µs | 2.3 | 2.3 | 2.2 | 2.0 |
+| `fork` and `exec`, µs | 699 | 710 | 703 | 784 |
+
+On Linux 6.1 each page fault takes that lock too, and the tracepoint spells out a control group's path. That was run only in an emulator, whose times say nothing. `InaccessiblePaths=/sys/kernel/tracing` in the unit turns the watch off.
+
+## What is left
+
+- **A reader costs a search too,** as `ps` does for the command line. One that reads `smaps` holds up that cut until it has finished. So the search keeps its slices and its threads.
+- A BPF program of somebody else's on the same tracepoint can hide its events from all others. The scrubber would then find such a write, as it does one to the image's file.
+- In a container the filter would need the guest's number outside it, so the search stays.
