@@ -21,6 +21,11 @@ One that has won just before, and doesn't know yet, calls itself a spare. So the
 
 A segment's header has its lineage, under the MAC, so the point's files can't be linked into the new history. They are sealed anew, before the replicas are ended. So the copy adds to the command's time, and not to the outage.
 
+## A disk that is behind
+
+The first version took this machine's disk for the service's present. A test on a spare that had been a replica showed the cost: it chose a state 9 s before the time that was asked for, said that 0.0 s were given up, and offered that same stale state as the way to undo it.
+Now the span is by the clock, a time must be met within 3 s, and the undoing point is named only if it has the last commit that was cleared.
+
 ## What is left
 
 - The command says how many seconds are given up, but not how many bytes. No commit counts the bytes that were released, and no replica's own count outlasts a failover.

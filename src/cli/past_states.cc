@@ -15,6 +15,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// An idle replica saves a checkpoint each second.
+constexpr Duration kMostEarlierThanAsked = 3s;
+
 // Segments of one lineage, and the time of the last commit that they surely have.
 struct Source {
   fs::path folder;
@@ -100,6 +103,18 @@ PastState state_at(const fs::path& store, const store::Key& key, int64_t unix_ns
                   disk::time_text(unix_ns)));
 }
 
+// A disk may have been behind, or not in use, and then far more would be given up than was meant.
+PastState state_near(const fs::path& store, const store::Key& key, int64_t unix_ns) {
+  PastState state = state_at(store, key, unix_ns);
+  const int64_t found_ns = state.survey.found.mark.unix_ns;
+  const Duration gap(unix_ns - found_ns);
+  if (gap <= kMostEarlierThanAsked) return state;
+  throw Error(fmt::format(
+      "This machine's nearest state is {} s earlier than that, and a replica may have a nearer "
+      "one. To take this one, give --to {}.",
+      gap / 1s, disk::time_text(found_ns)));
+}
+
 std::optional<int64_t> time_ago(const std::string& text, int64_t now_unix_ns) {
   const std::regex form(R"((\d{1,6}) ?(s|seconds?|m|min|minutes?|h|hours?) ago)");
   std::smatch parts;
@@ -151,7 +166,7 @@ PastState find_past_state(const fs::path& store, const store::Key& key,
                           const std::string& point_or_time) {
   const disk::PointsFolder points(store);
   const std::optional<disk::Point> point = points.find(point_or_time);
-  if (!point) return state_at(store, key, parse_time(point_or_time, wall_clock().count()));
+  if (!point) return state_near(store, key, parse_time(point_or_time, wall_clock().count()));
   PastState state =
       with_survey({disk::OpenFiles::segments_in(points.folder_of(*point)), point->lineage}, key,
                   point->mark.position);

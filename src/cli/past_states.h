@@ -16,7 +16,7 @@ struct PastState {
 // What `--to` may be: see docs/going-back.md. Gives the last nanosecond that is meant.
 int64_t parse_time(const std::string& text, int64_t now_unix_ns);
 
-// The point of that name, or else the latest state that is no later than that time.
+// The point of that name, or else the latest state that is no later than that time, if it is near.
 PastState find_past_state(const std::filesystem::path& store, const store::Key& key,
                           const std::string& point_or_time);
 // The last checkpoint of `lineage`, if the store has one.

@@ -66,11 +66,16 @@ class PastStates : public testing::Test {
 TEST_F(PastStates, AreTheLatestThatAreWholeAndNoLater) {
   EXPECT_EQ(found("05.000"), 5U);
   EXPECT_EQ(found("03.500"), 3U);
-  EXPECT_THAT(found("15.000"), testing::AllOf(testing::Ge(5U), testing::Le(10U)));
   EXPECT_EQ(found("21.000"), 21U);
   EXPECT_EQ(found("27.999"), 27U);
-  EXPECT_EQ(found("59.000"), 30U);
+  EXPECT_EQ(found("32.000"), 30U);
   EXPECT_THROW(found("00.999"), Error);
+}
+
+TEST_F(PastStates, AreNotTakenForAMuchLaterTime) {
+  EXPECT_THROW(found("19.000"), Error);
+  EXPECT_THAT([&] { found("59.000"); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("--to 2023-11-15T00:00:30.000Z")));
 }
 
 TEST_F(PastStates, NeedTheKeyAndEverySegment) {

@@ -1,6 +1,6 @@
 // The state is copied while the service still runs. Only then are its replicas ended, as for a
 // restart, and the record replaced. journal/a-rewind-is-one-swap.md
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/prctl.h>
 
 #include <thread>
@@ -11,6 +11,7 @@
 #include "config/storage_key.h"
 #include "daemon/loop/arbiter.h"
 #include "daemon/loop/restart_order.h"
+#include "daemon/loop/stop_order.h"
 #include "io/disk/point.h"
 
 namespace abreast::cli {
@@ -88,15 +89,17 @@ std::pair<std::optional<std::string>, daemon::Census> end_replicas(const config:
   }
 }
 
-void replace_service(const config::Config& config, NewHistory& history) {
+// Gives what was known once no replica lived.
+daemon::Census replace_service(const config::Config& config, NewHistory& history) {
   try {
-    const auto [old, census] = end_replicas(config);
+    auto [old, census] = end_replicas(config);
     history.begin(old, census.remembered);
+    daemon::withdraw_restart(config);
+    return std::move(census);
   } catch (const Error&) {
     daemon::withdraw_restart(config);
     throw;
   }
-  daemon::withdraw_restart(config);
 }
 
 // Says whether `abreast` runs here at all.
@@ -113,13 +116,30 @@ bool wait_until_served(const config::Config& config, uint64_t lineage, Duration 
   }
 }
 
-void say_how_to_undo(const config::Config& config, uint64_t old_lineage) {
-  std::optional<disk::Point> last;
-  for (const disk::Point& point : disk::PointsFolder(config.storage.folder).list()) {
-    if (point.lineage == old_lineage && point.occasion == disk::Occasion::kRewind) last = point;
+// The last commit of `old` that is known to have been cleared.
+store::Position floor_of(const config::Config& config, const replica::Record& old,
+                         const daemon::Census& census) {
+  store::Position floor = daemon::saved_at_stop(config, old).value_or(daemon::SavedAtStop{}).floor;
+  for (const replica::Testimony& each : census.spares) {
+    if (each.latest_seen && each.latest_seen->lineage == old.lineage)
+      floor = std::max(floor, each.floor);
   }
-  if (last) return fmt::print("To undo this: abreast rewind --to {}\n", last->name());
-  fmt::print("To undo this, look for the occasion `rewind` in a replica's `abreast points`.\n");
+  return floor;
+}
+
+void say_how_to_undo(const config::Config& config, const replica::Record& old,
+                     const store::Position& floor) {
+  for (const disk::Point& point : disk::PointsFolder(config.storage.folder).list()) {
+    if (point.lineage == old.lineage && point.occasion == disk::Occasion::kRewind &&
+        old.disk_of(config.machine.name) != nullptr && point.mark.position >= floor) {
+      return fmt::print("To undo this: abreast rewind --to {}\n", point.name());
+    }
+  }
+  std::vector<std::string> names;
+  names.reserve(old.disks.size());
+  for (const replica::Disk& disk : old.disks) names.push_back(disk.machine);
+  fmt::print("To undo this, take the latest point of the occasion `rewind` that is listed on {}.\n",
+             names.empty() ? "any machine" : fmt::format("{}", fmt::join(names, " or ")));
 }
 
 void rewind(const config::Config& config, const Options& options) {
@@ -147,12 +167,13 @@ void rewind(const config::Config& config, const Options& options) {
   store::Mark mark = state.survey.found.mark;
   mark.position.epoch = std::max(mark.position.epoch, record.epoch);
   uint64_t lineage = 0;
+  store::Position floor;
   {
     NewHistory history(config, std::move(service), mark, "an operator rewound the service");
     lineage = history.record().lineage;
     copy_checkpoint(state.segments, key.bytes, state.lineage, state.survey, history.target(),
                     show_progress("Copying"));
-    replace_service(config, history);
+    floor = floor_of(config, record, replace_service(config, history));
   }
   if (wait_until_served(config, lineage, options.timeout_s * 1s)) {
     fmt::print("The service has gone back to {}, and answers.\n", time_of_state(state));
@@ -160,7 +181,7 @@ void rewind(const config::Config& config, const Options& options) {
     fmt::print("The service has gone back to {}. `abreast run` on {} serves it.\n",
                time_of_state(state), config.machine.name);
   }
-  say_how_to_undo(config, record.lineage);
+  say_how_to_undo(config, record, floor);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -106,6 +107,24 @@ class Rewinds(PointsTest):
         self.assertIn("`abreast run` on a serves it", lab.output_of("a", "rewind", "--to", point, "--yes"))
         lab.restart(30)
         self.assertEqual(self.ledger(lab), [1])
+
+    def test_a_spares_old_disk_is_not_taken_for_the_present(self):
+        lab, client = self.start(spares=1)
+        self.pay(client, 1)
+        lab.wait_warm(30)
+        lab.kill("a")
+        lab.wait_paired(30)
+        lab.restart(30)
+        point = self.wait_for_point(lab, "a", "recovery")
+        self.pay(client, 2)
+        time.sleep(4)
+        self.assertRegex(lab.abreast("a", "rewind", "--to", "0 s ago", "--yes").stderr, f"earlier.*--to {point}")
+        result = lab.abreast("a", "rewind", "--to", point, "--yes")
+        self.assertGreater(float(re.search(r"in the (\S+) s since", result.stderr)[1]), 4)
+        self.assertRegex(result.stdout, "listed on (b or c|c or b)")
+        lab.wait_protected(30)
+        self.rewind(lab, "b", self.wait_for_point(lab, "b", "rewind"))
+        self.assertEqual(self.ledger(lab), [1, 2])
 
     def test_what_is_refused_changes_nothing(self):
         lab, client = self.start()
