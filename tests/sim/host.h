@@ -175,9 +175,7 @@ class Host final : public replica::Environment {
     disk_.open(lineage, ended);
   }
   const store::Status& store_status() override { return disk_.status(); }
-  void describe_checkpoint(const store::Manifest& manifest) override {
-    keeping_.describe(manifest);
-  }
+  void describe_checkpoint(const store::Manifest& manifest) override;
   void insist_on_store(bool insists) override { disk_.store().insist(insists); }
   store::Connections take_loaded_connections() override {
     return keeping_.real().take_loaded_connections();

@@ -324,6 +324,9 @@ void Host::discard_shadow() {
 }
 
 void Host::end_copier() {
+  const checkpoint::ImageSender* sender = process_->copier ? process_->copier->sender() : nullptr;
+  if (sender != nullptr && sender->owes_commit())
+    world_.count("links that ended between a capture and its commit");
   if (process_->copier) process_->copier->hand_over();
   process_->copier.reset();
 }
@@ -376,6 +379,14 @@ void Host::prepare_cut() {
     world_.reached(Rung::kCheckpointSpaced);
   process_->copier->prepare_cut();
   world_.reached(Step::kPreparing, *this);
+}
+
+// A commit takes the last description, so the stores would have the older image under this one.
+void Host::describe_checkpoint(const store::Manifest& manifest) {
+  const checkpoint::ImageSender* sender = process_->copier ? process_->copier->sender() : nullptr;
+  world_.require(sender == nullptr || !sender->owes_commit(),
+                 "contract: a checkpoint was described before the last was committed");
+  keeping_.describe(manifest);
 }
 
 void Host::capture_image(uint64_t checkpoint) {
