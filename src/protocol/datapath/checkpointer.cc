@@ -59,6 +59,7 @@ Time Checkpointer::advance() {
   step_ = Step::kPreparing;
   began_at_ = clocks_.now;
   forced_ = settings_.mode == Mode::kLockstep && !for_disks_;
+  if (forced_) spaced_until_ = std::max(spaced_until_, began_at_) + settings_.checkpoint_spacing;
   image_.prepare_cut();
   return Time::max();
 }
@@ -80,13 +81,15 @@ Time Checkpointer::earliest_start() const {
   }
   // In periodic mode all output waits for the checkpoint, so putting it off for a backlog would
   // help nobody.
-  const Time spaced = began_at_ + settings_.checkpoint_spacing;
+  const Duration spacing = settings_.checkpoint_spacing;
   if (!batcher_.mirroring())
-    return std::max(spaced, confirmed_at_ + std::min(last_pause_, tuning::kLongestRest));
+    return std::max(began_at_ + spacing,
+                    confirmed_at_ + std::min(last_pause_, tuning::kLongestRest));
   // The disks have a spacing of their own, and their checkpoints hold up only this guest.
   if (for_disks_) return resumed_at_ + controller_.checkpoint_rest(resumed_at_ - cut_at_);
-  // A mismatch after a quiet spell gets its checkpoint at once. In a storm they follow each other
-  // at their spacing, and the pair behaves as if it were periodic until that passes.
+  // A few mismatches get their checkpoints at once. In a storm those follow each other at their
+  // spacing, and the pair behaves as if it were periodic until that passes.
+  const Time spaced = spaced_until_ - std::max(tuning::kSpacingIsKeptOver - spacing, Duration{});
   return std::max(spaced, confirmed_at_ + controller_.checkpoint_rest(last_pause_));
 }
 

@@ -142,6 +142,7 @@ class Checkpointer {
   Cut cut_;
   std::deque<Unconfirmed> unconfirmed_;  // once captured
   Time began_at_{};
+  Time spaced_until_{};  // when the next would begin, had each forced one waited out the spacing
   Time cut_at_{};
   Time confirmed_at_{};
   Duration last_pause_{};  // for how long the last one held all output up

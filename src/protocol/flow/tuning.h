@@ -202,6 +202,9 @@ inline constexpr Duration kQueueOutgrowsPaceAt = 40ms;
 inline constexpr int kRestPerBacklog = 4;
 // A client whose answer miscompared waits for all of that rest.
 inline constexpr Duration kLongestRest = 50ms;
+// `checkpoint.spacing_ms` is kept on average over this long, since even rare miscompares come in
+// clusters.
+inline constexpr Duration kSpacingIsKeptOver = 40ms;
 // A resync keeps about 2 ms of its own in the network's queue. Well beyond that, it only trickles.
 inline constexpr Duration kThrottleResyncAt = 8ms;
 // Unless that queue stands, and keeps clients waiting for less than this, pace included. The rest
