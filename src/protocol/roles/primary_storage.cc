@@ -142,6 +142,8 @@ Time Primary::next_save() const {
   if (needed > last_cut_.batch && output_leaves_by_log() && !is_requested)
     return last_cut_at_ + replica_.settings.save_beside_log_every;
   if (needed > last_cut_.batch || is_requested) {
+    // The disk sets the pace: an earlier checkpoint would only have waited for it.
+    if (has_cut() && replica_.disk.saved().position.batch >= last_cut_.batch) return last_cut_at_;
     // The checkpoints that queue behind a sync share the next, so a slow disk needs fewer.
     const Duration gap = std::min(
         spacing, std::max(tuning::kSaveSpacing, durability_.wait() / tuning::kSavesInSlowSync));
