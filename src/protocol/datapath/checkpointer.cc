@@ -52,6 +52,7 @@ Time Checkpointer::advance() {
   const Duration rest = last_pause_ + (may_hang_unseen_ ? tuning::kCompareWaitsEvery : Duration{});
   bool drifted = peer_.last_ack().stale_bytes > controller_.most_drift_bytes() &&
                  Time(Duration(peer_.last_ack().heartbeat_sent_ns)) > confirmed_at_ + rest;
+  drifted |= batcher_.mirroring() && guest_.rewriter().changed() > tuning::kMostChangedOffsets;
   if (step_ != Step::kIdle || capturing_ || !(needed_ || drifted || requested_ || for_disks_))
     return Time::max();
   if (!unconfirmed_.empty() && !may_overlap()) return Time::max();

@@ -336,6 +336,10 @@ inline constexpr size_t kMaxHeldBytes = 64 << 20;
 // This bounds that pause, but not while the twins' threads wait for different things. A link of
 // less than 1 Gbit/s lowers it: see DriftBound.
 inline constexpr uint64_t kMaxStaleBytes = 48 << 20;
+// Each connection that opens or ends is drift too, since twins count its bytes from other numbers.
+// Both main loops go through all of those at an install, and this many take a tenth of a
+// millisecond.
+inline constexpr size_t kMostChangedOffsets = 1024;
 inline constexpr Duration kCompareWaitsEvery = 100ms;
 // At this many times its bound, the drift would leave too little of the 2 s after a takeover.
 inline constexpr uint64_t kDriftStallsTakeoverAt = 3;

@@ -73,6 +73,8 @@ class Rewriter {
 
   Sequence initial_sequence(Incarnation name, const wire::Tuple& tuple) const;
   size_t size() const { return offsets_.size(); }
+  // How many tuples the next take_changes() would give, or the next restore() put back.
+  size_t changed() const { return at_last_cut_.size(); }
 
  private:
   Offset find(const wire::Tuple& tuple) const;

@@ -362,7 +362,8 @@ bool Backup::undoes_drift(const Cut& cut) const {
   const bool wait_alike =
       cut.digests.waits != 0 && cut.digests.waits == replica_.environment.guest_digests().waits;
   return (cut.may_hang_unseen == 0 || wait_alike) && cut.is_in_doubt == 0 &&
-         (cut.is_out_of_step != 0 || has_drifted());
+         (cut.is_out_of_step != 0 || has_drifted() ||
+          guest_.rewriter().changed() > tuning::kMostChangedOffsets);
 }
 
 void Backup::pass(const Cut& cut) {
