@@ -90,6 +90,25 @@ TEST_F(Case15Spaced, CheckpointsKeepTheirSpacingInAStorm) {
   }
 }
 
+class Case15Bursts : public PairFixture {
+ protected:
+  Case15Bursts() : PairFixture({.checkpoint_spacing = 20ms}) {}
+};
+
+TEST_F(Case15Bursts, AFewMiscomparesWaitForNoSpacingButAStormKeepsIt) {
+  pair.run(100ms);
+  a().captures.clear();
+  for (int i = 0; i < 1000; ++i) {
+    send("?");
+    pair.run(1ms);
+  }
+  const auto& captures = a().captures;
+  ASSERT_GT(captures.size(), 10U);
+  EXPECT_LT(captures[1] - captures[0], 20ms);
+  for (size_t i = 2; i < captures.size(); ++i) EXPECT_GE(captures[i] - captures[i - 2], 20ms);
+  EXPECT_LE(captures.size(), 1000U / 20 + 2);
+}
+
 TEST_F(Case16, OutputFromAfterACutWaitsForTheRestoredBackup) {
   Client& other = pair.connect();
   size_t before = a().captures.size();

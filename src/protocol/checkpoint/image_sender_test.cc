@@ -188,6 +188,61 @@ TEST_F(SavesBesideResync, AGuestThatTakesAllOfTheLinkIsSlowed) {
   EXPECT_TRUE(is_slowed_after_saves(400 << 10));
 }
 
+class CountingSink final : public Sink {
+ public:
+  void keep_only(const Extents& /*extents*/) override {}
+  void note(PageNumber /*page*/, LineMask /*lines*/, std::span<const WordMask> /*words*/) override {
+    ++notes;
+  }
+  void commit() override { notes_at_commit = notes; }
+  bool holds_shadow() const override { return false; }
+  Time step(Time /*now*/) override { return Time::max(); }
+
+  int notes = 0;
+  std::optional<int> notes_at_commit;
+};
+
+// Its guest has just been let go, after a cut at which one page had changed.
+struct Captured : testing::Test {
+  Captured() {
+    pair.primary.set_sink(&sink);
+    ImageSender& made = sender.emplace(
+        ImageEndpoint::Setup{pair.primary, pair.near, WorkerPool::alone(), TestPair::kEpoch, true},
+        PageHashKey{1}, TestPair::kHistory, false);
+    made.prepare_cut();
+    step_until(ImageEvent::kReadyToCut);
+    pair.primary.write(0, Buffer{1});
+    made.capture(made.checkpoint());
+    step_until(ImageEvent::kCaptured);
+  }
+
+  void step_until(ImageEvent event) {
+    for (int steps = 0; steps < 1000; ++steps) {
+      sender.value().step(pair.now += 10us);
+      if (const auto news = sender.value().take_news(); news && news->event == event) return;
+    }
+    ADD_FAILURE();
+  }
+
+  TestPair pair{4, 20us};
+  CountingSink sink;
+  std::optional<ImageSender> sender;
+};
+
+TEST_F(Captured, ReachesTheSinkOnlyOnceTheGuestRunsAndBeforeAnyLaterWrite) {
+  EXPECT_EQ(sink.notes, 0);
+  EXPECT_FALSE(sink.notes_at_commit);
+  pair.primary.write(kPageBytes, Buffer{1});
+  for (int steps = 0; steps < 20; ++steps) sender.value().step(pair.now += 10ms);
+  EXPECT_EQ(sink.notes_at_commit, 1);
+  EXPECT_EQ(sink.notes, 2);
+}
+
+TEST_F(Captured, ReachesTheSinkThoughTheLinkEndsJustThen) {
+  sender.value().hand_over();
+  EXPECT_EQ(sink.notes_at_commit, 1);
+}
+
 TEST(Neighbours, DeferNothing) {
   TestPair pair(4, 20us);
   ASSERT_TRUE(pair.checkpoint());

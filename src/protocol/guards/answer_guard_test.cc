@@ -224,6 +224,28 @@ TEST_F(Drift, IsAnObstacleForAsLongAsTheTwinsWaitForDifferentThings) {
   EXPECT_TRUE(a().status().is_protected);
 }
 
+TEST_F(Drift, OfManyNewConnectionsIsUndoneAsTheyOpen) {
+  b().stale_bytes = 1;
+  for (size_t count = 0; count < tuning::kMostChangedOffsets - 1; ++count) pair.connect();
+  pair.run(100ms);
+  EXPECT_EQ(b().stale_bytes, 1U);
+  Client& last = pair.connect();
+  pair.run(100ms);
+  EXPECT_EQ(b().stale_bytes, 0U);
+  EXPECT_EQ(pair.ask(last, "hi"), "hi");
+  EXPECT_EQ(a().status().miscompares, 0U);
+}
+
+TEST_F(Drift, OfManyNewConnectionsStaysWhileTheTwinsWaitForDifferentThings) {
+  a().guest().may_hang_unseen = 5;
+  b().guest().may_hang_unseen = 6;
+  b().stale_bytes = 1;
+  for (size_t count = 0; count <= tuning::kMostChangedOffsets; ++count) pair.connect();
+  pair.run(100ms);
+  EXPECT_EQ(b().stale_bytes, 1U);
+  EXPECT_TRUE(a().status().is_protected);
+}
+
 TEST_F(Drift, OfAJobsTimerCostsNoFailover) {
   a().guest().may_hang_unseen = 5;
   b().guest().may_hang_unseen = 6;
