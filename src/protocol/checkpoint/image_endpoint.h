@@ -70,7 +70,7 @@ class ImageEndpoint {
   virtual void hand_over() {}
   std::optional<ImageNews> take_news();
   // Something is about to happen, so until then the driver had better poll than sleep.
-  Time alert_until() const { return alert_until_; }
+  Time alert_until() const { return std::max(alert_until_, next_comes_by_); }
   uint64_t checkpoint() const { return checkpoint_; }
   ResyncProgress resync_progress() const { return progress_; }
   bool sink_holds_shadow() const { return sink_ != nullptr && sink_->holds_shadow(); }
@@ -102,6 +102,8 @@ class ImageEndpoint {
   OldLines* old_lines() const { return sink_ != nullptr ? sink_->old_lines() : nullptr; }
   // As Tracker::prepare_for_resync().
   void prepare_shadow(const Extents& extents, bool joining);
+  // A checkpoint has been captured, or has arrived.
+  void time_checkpoint(Time now);
   void tell(ImageEvent event) { news_.push_back({event, checkpoint_}); }
   void tell_failure(const std::string& reason) { news_.push_back({.failure = reason}); }
 
@@ -116,6 +118,8 @@ class ImageEndpoint {
 
  private:
   std::deque<ImageNews> news_;
+  Time last_checkpoint_at_{};
+  Time next_comes_by_{};
 };
 
 }  // namespace abreast::checkpoint
