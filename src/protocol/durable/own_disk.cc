@@ -12,6 +12,7 @@ namespace abreast::replica {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServiceDescription, machine, secret, fingerprint, mode, history)
 
 constexpr size_t kMaxTimedCheckpoints = 1024;
+constexpr int kStepsToMedian = 32;
 
 constexpr const char* kIsArchive = "is_archive";
 constexpr const char* kIsUnwitnessed = "is_unwitnessed";
@@ -137,7 +138,11 @@ void OwnDisk::advance() {
   if (status.saved_ticket >= first_ticket_) saved_.position = status.saved;
   if (saved_.position.batch != 0) tries_to_load_ = 0;
   if (settings_.logs_input) watch_log();
-  while (!unsaved_.empty() && unsaved_.front().first <= status.saved_ticket) unsaved_.pop_front();
+  for (; !unsaved_.empty() && unsaved_.front().first <= status.saved_ticket; unsaved_.pop_front()) {
+    const bool took_longer = clocks_.awake > unsaved_.front().second + usual_save_time_;
+    const Duration step = usual_save_time_ / kStepsToMedian;
+    usual_save_time_ += took_longer ? step + 1ns : -step;
+  }
   const DiskHealth was = std::exchange(saved_.state, judge(status));
   if (saved_.state == was) return;
   if (saved_.state == DiskHealth::kFailing)

@@ -68,6 +68,8 @@ class OwnDisk {
   uint64_t tries_to_load() const { return tries_to_load_; }
 
   const Saved& saved() const { return saved_; }
+  // About the median of the time from on_given() until that checkpoint is saved.
+  Duration usual_save_time() const { return usual_save_time_; }
   // The last batch that the input log has synced, if that leads on from saved(). Else 0.
   uint64_t logged_batch() const { return logged_batch_; }
   bool log_is_late() const;
@@ -101,6 +103,7 @@ class OwnDisk {
   bool is_unwitnessed_ = false;
   bool was_unwitnessed_ = false;  // by the last description
   Saved saved_{.state = settings_.stores ? DiskHealth::kCatchingUp : DiskHealth::kNone};
+  Duration usual_save_time_ = tuning::kSaveSpacing;
   uint64_t written_bytes_ = 0;
   Mean usual_bytes_per_second_{tuning::kUsualLoadAveragingTime};
   Time moved_at_{};  // by the awake clock: when that last rose, or there was nothing to write

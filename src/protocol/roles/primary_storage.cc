@@ -144,9 +144,13 @@ Time Primary::next_save() const {
   if (needed > last_cut_.batch || is_requested) {
     // The disk sets the pace: an earlier checkpoint would only have waited for it.
     if (has_cut() && replica_.disk.saved().position.batch >= last_cut_.batch) return last_cut_at_;
+    // Nor is the disk left idle while the next is made.
+    const Duration usual = has_cut()
+                               ? std::min(replica_.disk.usual_save_time(), tuning::kSaveSpacing)
+                               : tuning::kSaveSpacing;
     // The checkpoints that queue behind a sync share the next, so a slow disk needs fewer.
-    const Duration gap = std::min(
-        spacing, std::max(tuning::kSaveSpacing, durability_.wait() / tuning::kSavesInSlowSync));
+    const Duration gap =
+        std::min(spacing, std::max(usual, durability_.wait() / tuning::kSavesInSlowSync));
     // A guest that is behind needs most of its time. For a pair, the checkpointer sees to that.
     return last_cut_at_ + (has_cut() ? gap : std::max(gap, controller_.checkpoint_rest({})));
   }
