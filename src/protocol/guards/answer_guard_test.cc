@@ -229,7 +229,7 @@ TEST_F(Drift, OfManyNewConnectionsIsUndoneAsTheyOpen) {
   for (size_t count = 0; count < tuning::kMostChangedOffsets - 1; ++count) pair.connect();
   pair.run(100ms);
   EXPECT_EQ(b().stale_bytes, 1U);
-  Client& last = pair.connect();
+  support::Client& last = pair.connect();
   pair.run(100ms);
   EXPECT_EQ(b().stale_bytes, 0U);
   EXPECT_EQ(pair.ask(last, "hi"), "hi");
