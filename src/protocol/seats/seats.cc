@@ -21,8 +21,21 @@ constexpr Duration kSeatIsMissedAfter = 1s;
 constexpr Duration kBackingRestoresWithin = 500ms;
 constexpr Duration kSeatsAreHeardWithin = 100ms;
 constexpr Duration kTailIsIdleAfter = 2s;
+// A voter's turn is known only to within a word's delay, and a write takes a round trip.
+constexpr Duration kTurnEndsWithin = 100ms;
 
 uint64_t draw_id(Platform& platform) { return random_number(platform) | 1; }
+
+// A claimant with a slow disk may be ready just as its voter turns to a rival. If it wrote then, it
+// would begin an epoch that neither other seat can back. `promise_age` is of its own promise.
+bool gives_way_to_rival(const Table& table, Duration promise_age) {
+  return abs(promise_age - kClaimantsTurn) < kTurnEndsWithin &&
+         std::ranges::any_of(table.record.seats, [&](const Seat& seat) {
+           const Word* word = table.sitting_in(seat);
+           return word != nullptr && word->stance.claim.claimant != 0 &&
+                  word->stance.claim.term() > table.own.stance.claim.term();
+         });
+}
 
 }  // namespace
 
@@ -397,7 +410,8 @@ void Seats::pursue_claim() {
     drop_claim();
     claim_ = Claim::kStale;
   } else if (claim_ == Claim::kPromising && !awaits_disk()) {
-    claim_ = Claim::kWon;
+    if (voters_seat_ == 0 || !gives_way_to_rival(table(), clocks_.awake - promised_at_))
+      claim_ = Claim::kWon;
   }
 }
 
