@@ -6,7 +6,6 @@
 
 namespace abreast::support {
 
-constexpr size_t kMaxConnections = 16;
 constexpr size_t kMaxSentBytes = 60000;
 
 EchoGuest::EchoGuest(char name, uint32_t seed) : name_(name), seed_(seed) {
@@ -66,7 +65,7 @@ void EchoGuest::run() {
 void EchoGuest::take_packet(const wire::InPacket& header, const wire::Segment& segment) {
   wire::Tuple tuple{segment.source, segment.source_port, segment.destination_port};
   if (segment.has(wire::kSyn)) {
-    if (header.incarnation == 0 || image.size() >= kMaxConnections) return;
+    if (header.incarnation == 0 || image.size() >= max_connections) return;
     seed_ = seed_ * 1664525 + 1013904223;
     image.try_emplace(tuple, Connection{header.incarnation, {seed_}, segment.sequence + 1});
     return send(tuple, wire::kSyn, image[tuple].sent.size());

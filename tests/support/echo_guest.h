@@ -34,6 +34,7 @@ class EchoGuest {
   Image image;
   std::deque<Buffer> inbox;
   std::deque<Buffer> outbox;
+  size_t max_connections = 16;
   bool parked = true;
   bool aborts = true;           // a connection that sends "!"
   bool has_timestamps = false;  // on every connection

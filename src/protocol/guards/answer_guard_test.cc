@@ -224,7 +224,14 @@ TEST_F(Drift, IsAnObstacleForAsLongAsTheTwinsWaitForDifferentThings) {
   EXPECT_TRUE(a().status().is_protected);
 }
 
-TEST_F(Drift, OfManyNewConnectionsIsUndoneAsTheyOpen) {
+struct ManyNewConnections : support::PairFixture {
+  void SetUp() override {
+    PairFixture::SetUp();
+    a().guest().max_connections = b().guest().max_connections = SIZE_MAX;
+  }
+};
+
+TEST_F(ManyNewConnections, AreInstalledAsTheyOpen) {
   b().stale_bytes = 1;
   for (size_t count = 0; count < tuning::kMostChangedOffsets - 1; ++count) pair.connect();
   pair.run(100ms);
@@ -236,7 +243,7 @@ TEST_F(Drift, OfManyNewConnectionsIsUndoneAsTheyOpen) {
   EXPECT_EQ(a().status().miscompares, 0U);
 }
 
-TEST_F(Drift, OfManyNewConnectionsStaysWhileTheTwinsWaitForDifferentThings) {
+TEST_F(ManyNewConnections, OverwriteNoTwinThatWaitsForOtherThings) {
   a().guest().may_hang_unseen = 5;
   b().guest().may_hang_unseen = 6;
   b().stale_bytes = 1;
