@@ -52,6 +52,10 @@ void put_heap_in_huge_pages() {
   // Other threads' large buffers should still go back to the system when they are done with.
   constexpr int kUsualMappings = 65536;
   mallopt(M_MMAP_MAX, kUsualMappings);
+  // But not the frames of a store, each of which would be mapped, faulted in and unmapped. glibc
+  // no longer raises this by itself once any of its settings has been changed.
+  constexpr int kLeastMappedBytes = 1 << 20;
+  mallopt(M_MMAP_THRESHOLD, kLeastMappedBytes);
 }
 
 void begin_running(const config::Config& config) {
