@@ -124,7 +124,10 @@ std::optional<PageList> Restorer::judge_hashes(Bytes hashes, const PageHashKey& 
   for (size_t index = 0; index < parsed.size(); ++index) {
     set_stale(parsed[index].page, differing[index].value_or(0));
     note_change(parsed[index].page, kAllLines, was_written[index] != 0);
-    if (!differing[index]) misses.push_back(parsed[index].page);
+    if (differing[index]) continue;
+    misses.push_back(parsed[index].page);
+    // It is listed when it comes. Until then it may be zeros, whose memory would be given back.
+    if (changed_ != nullptr) changed_->pop_back();
   }
   return misses;
 }
