@@ -12,6 +12,8 @@ constexpr size_t kPagesInOffer = 64;
 constexpr size_t kLineBytesInMessage = 64 << 10;
 constexpr size_t kBlocksInStep = 64;
 constexpr size_t kMaxUnansweredOffers = 32;
+// A spare that has lacked so many pages in a row is probably empty, and is sent as many unasked.
+constexpr size_t kMissesOfEmptySpare = 4096;
 constexpr size_t kMaxUnsentBytes = 128 << 10;
 constexpr size_t kCompressFromBytes = 512;
 
@@ -64,7 +66,8 @@ FeedSender::Wait FeedSender::work(Time now) {
   } else if (pace_ == FeedPace::kStopped) {
     return {std::min(for_spare.until, now + kLookWhileThrottledEvery), true};
   } else if (!missed_.empty()) {
-    send_missed_pages();
+    send_whole(missed_.front(), Kind::kPages);
+    missed_.pop_front();
   } else if (state_ == State::kOffering) {
     if (unanswered_.size() >= (offered_ < to_offer_.size() ? kMaxUnansweredOffers : 1))
       return for_spare;
@@ -105,6 +108,7 @@ void FeedSender::read_answers(Time now) {
     } else {
       require_of_peer(kind == Kind::kMisses && !unanswered_.empty());
       PageList pages = take_misses(message->body, unanswered_.front());
+      missed_in_a_row_ = pages.size() == unanswered_.front() ? missed_in_a_row_ + pages.size() : 0;
       unanswered_.pop_front();
       if (!pages.empty()) missed_.push_back(std::move(pages));
     }
@@ -141,6 +145,8 @@ void FeedSender::offer_part() {
       Pages(to_offer_).subspan(offered_, std::min(to_offer_.size() - offered_, kPagesInOffer));
   offered_ += part.size();
   progress_.done_bytes = offered_ * kPageBytes;
+  if (offered_ <= unhashed_until_) return send_whole(part, Kind::kDelta);
+  if (missed_in_a_row_ >= kMissesOfEmptySpare) unhashed_until_ = offered_ + kMissesOfEmptySpare;
   PageHasher hash_of(key_);
   message_.clear();
   for (PageNumber page : part)
@@ -149,10 +155,10 @@ void FeedSender::offer_part() {
   unanswered_.push_back(part.size());
 }
 
-void FeedSender::send_missed_pages() {
-  for (PageNumber page : missed_.front()) writer_.add_replacement(page, snapshot(page, kAllLines));
-  missed_.pop_front();
-  send_delta(Kind::kPages);
+// A link that has taken all so far is faster than the compressor.
+void FeedSender::send_whole(Pages pages, Kind kind) {
+  for (PageNumber page : pages) writer_.add_replacement(page, snapshot(page, kAllLines));
+  send_delta(kind, link_.unsent_bytes() == 0 ? DeltaWriter::kNeverCompress : kCompressFromBytes);
 }
 
 // The version is read before the lines are, so the round covers every change up to it.
@@ -175,12 +181,12 @@ void FeedSender::send_lines() {
     next_block_ += next_in_block_ == 0 ? 1 : 0;
   }
   if (writer_.size() >= (next_block_ < blocks_.size() ? kLineBytesInMessage : 1))
-    send_delta(Kind::kDelta);
+    send_delta(Kind::kDelta, kCompressFromBytes);
 }
 
-void FeedSender::send_delta(Kind kind) {
+void FeedSender::send_delta(Kind kind, size_t compress_from_bytes) {
   message_.clear();
-  writer_.finish(message_, kCompressFromBytes);
+  writer_.finish(message_, compress_from_bytes);
   send(kind, message_);
 }
 

@@ -45,10 +45,10 @@ class FeedSender final : public ImageEndpoint {
   void read_answers(Time now);
   void survey_block();
   void offer_part();
-  void send_missed_pages();
+  void send_whole(Pages pages, Kind kind);
   void begin_round(Time now);
   void send_lines();
-  void send_delta(Kind kind);
+  void send_delta(Kind kind, size_t compress_from_bytes);
   void ping(Time now, Time copy_as_of);
   // The shadow may change under any reader, so each page is first copied here.
   const uint8_t* snapshot(PageNumber page, LineMask lines);
@@ -68,6 +68,8 @@ class FeedSender final : public ImageEndpoint {
   size_t offered_ = 0;
   std::deque<size_t> unanswered_;  // how many pages each kHashes named
   std::deque<PageList> missed_;    // for each kMisses whose pages are still owed
+  size_t missed_in_a_row_ = 0;     // pages
+  size_t unhashed_until_ = 0;      // an index into `to_offer_`
 
   ShadowVersion version_;  // that the present round brings the copy to
   Time round_began_{};
