@@ -10,6 +10,9 @@ constexpr Duration kTouchEveryAlone = 100ms;
 // How long the arbiter's word lasts, and a second seat's. No answer rests on it, since a seat that
 // has helped a successor keeps no commit of this replica's. It ends a claim to the address.
 constexpr Duration kArbiterLeaseLasts = 750ms;
+// Since the old primary was last heard: by then clients have repeated what it took with it.
+constexpr Duration kClientsHaveRepeatedAfter = 700ms;
+constexpr uint64_t kAnswersOfBusyTakeover = 2000;
 constexpr const char* kResyncStoodStill =
     "its copy stood still, as on a path that drops packets of the link's full MTU";
 
@@ -94,8 +97,11 @@ void Primary::note_spare(const HeartbeatAck& ack) {
   replica_.has_warm_spare |= ack.counts_on_spare != 0;
 }
 
+// A joiner's guest is slow at first. On top of a takeover's backlog, clients would time out again.
 bool Primary::lets_joiner_cut() const {
-  return clients_await_joiner() || controller_.lets_joiner_cut();
+  const bool drains = takeover_ && answers_ > kAnswersOfBusyTakeover &&
+                      replica_.clocks.now < replica_.primary_heard_at + kClientsHaveRepeatedAfter;
+  return clients_await_joiner() || (controller_.lets_joiner_cut() && !drains);
 }
 
 // Only once the guest is up, so a server that can't start doesn't use up the operator's word.
