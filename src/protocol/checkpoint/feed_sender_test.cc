@@ -29,9 +29,9 @@ struct ToSpare {
 };
 
 struct WarmSpare : testing::Test, TestPair {
-  WarmSpare() : TestPair(kPages, 2ms) {
-    write(0, kImageBytes);
-    backup.write(0, Buffer(kImageBytes));  // so that its pages exist
+  explicit WarmSpare(size_t pages = kPages) : TestPair(pages, 2ms), spare(pages) {
+    write(0, pages * kPageBytes);
+    backup.write(0, Buffer(pages * kPageBytes));  // so that its pages exist
     EXPECT_TRUE(checkpoint());
     start_feed();
   }
@@ -88,7 +88,7 @@ struct WarmSpare : testing::Test, TestPair {
   }
 
   std::mt19937 random{1};
-  TestImage spare{kPages};
+  TestImage spare;
   std::optional<ToSpare> link;
   std::optional<FeedSender> feed;
 };
@@ -234,6 +234,26 @@ TEST_F(WarmSpare, IsNotBelievedByAnotherPair) {
   stranger.shadow_log().advance(1000);
   std::ranges::copy(stranger.live, stranger.image().shadow.begin());
   join(stranger);
+}
+
+struct LargeSpare : WarmSpare {
+  static constexpr size_t kLackedPages = 8000;
+  static constexpr size_t kAllPages = 20000;
+  LargeSpare() : WarmSpare(kAllPages) {}
+};
+
+TEST_F(LargeSpare, IsSentPagesUnaskedOnlyWhileItLacksThem) {
+  drive(*feed, 500ms);
+  ASSERT_TRUE(spare.live == primary.live);
+  feed.reset();
+  write(0, kLackedPages * kPageBytes);
+  EXPECT_TRUE(checkpoint());
+  start_feed();
+  const size_t sent_pages = drive(*feed, 500ms) / kPageBytes;
+  EXPECT_GT(sent_pages, kLackedPages + 1000);
+  EXPECT_LT(sent_pages, 2 * kLackedPages + 1000);
+  EXPECT_TRUE(feed->spare_is_warm(now));
+  EXPECT_TRUE(spare.live == primary.live);
 }
 
 TEST(Extents, WithoutOthers) {
