@@ -23,7 +23,7 @@ class ScriptedSeat : public ScriptedEnvironment {
   std::optional<store::Promise> unsynced;
   std::optional<store::Term> forked_in;
   replica::Standing standing;
-  const replica::Settings settings;
+  replica::Settings settings;
   replica::Seats seats;
 };
 

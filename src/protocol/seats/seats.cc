@@ -512,7 +512,18 @@ bool Seats::primary_is_stalled() const {
 bool Seats::is_relied_on() const {
   if (!record_) return false;
   const store::Holding& tail = own_.stock.tail;
-  if (!settings_.stores && !tail.is_empty() && tail.last() >= table().floor() &&
+  // A whole log becomes the anchor, so the next keeper's tail may fit nothing else.
+  const auto is_whole = [](const OtherSeat& other) {
+    return other.is_heard && other.tail.is_whole;
+  };
+  const auto builds_on_it = [&](const OtherSeat& other) {
+    return !other.tail.is_whole && other.tail.reach.has(tail.last());
+  };
+  const bool may_be_base =
+      tail.is_whole &&
+      (std::ranges::any_of(others_, builds_on_it) ||
+       (tail.last().epoch == record_->epoch && std::ranges::none_of(others_, is_whole)));
+  if (!settings_.stores && !tail.is_empty() && (tail.last() >= table().floor() || may_be_base) &&
       !table().pair_holds(tail.last()))
     return true;
   const Seat* seat = record_->seat_with(own_.stance.seat_id);

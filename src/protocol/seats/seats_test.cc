@@ -51,6 +51,22 @@ TEST_F(SeatsTest, ClaimIsWonOnlyOnceBothPromisesAreSynced) {
   EXPECT_EQ(all['C'].disk.promise.value().term.epoch, 2U);
 }
 
+TEST_F(SeatsTest, AWholeLogInMemoryIsReliedOnUntilAnotherIsWhole) {
+  leave_b_behind();
+  all.heal();
+  const store::Position anchor{0, 2, 3};
+  all['B'].settings.stores = false;
+  all['B'].disk.holding = {true, store::Reach::only(anchor)};
+  all['C'].disk.holding.reach = {anchor, {kCommit}};
+  all.run(100ms);
+  all.kill('A');
+  all.run(300ms);
+  EXPECT_TRUE(all['B'].seats.is_relied_on());
+  all['C'].disk.holding = {true, store::Reach::only(kCommit)};
+  all.run(100ms);
+  EXPECT_FALSE(all['B'].seats.is_relied_on());
+}
+
 TEST_F(SeatsTest, OneSeatAloneBeginsNoEpoch) {
   all.kill('A');
   all.kill('C');
