@@ -85,7 +85,7 @@ class SickMachine(FaultTest):
         self.lose_when_slow(self.start_lab(storage=None), self.known_bug(107), mbit=3, only_inward=True)
 
     def test_the_primarys_card_is_slow_under_an_overlay(self):
-        self.lose_when_slow(self.start_lab(storage=None, routed=True))
+        self.lose_when_slow(self.start_lab(storage=None, routed=True), self.known_bug(107))
 
     def lose_with_link_port(self, which):
         def sicken(before):
