@@ -243,6 +243,22 @@ TEST_F(Captured, ReachesTheSinkThoughTheLinkEndsJustThen) {
   EXPECT_EQ(sink.notes_at_commit, 1);
 }
 
+TEST(BrokenCapture, TellsTheSinkWhatItHasChangedInTheShadowAndCommitsNothing) {
+  TestPair pair(4, 20us);
+  CountingSink sink;
+  pair.primary.set_sink(&sink);
+  ImageSender sender({pair.primary, pair.near, WorkerPool::alone(), TestPair::kEpoch, true,
+                      [] { throw std::bad_alloc(); }},
+                     PageHashKey{1}, TestPair::kHistory, false);
+  sender.prepare_cut();
+  while (sender.state() != ImageSender::State::kReady) sender.step(pair.now += 10us);
+  pair.primary.write(0, Buffer{1});
+  sender.capture(sender.checkpoint());
+  EXPECT_THROW(sender.step(pair.now), std::bad_alloc);
+  EXPECT_EQ(sink.notes, 1);
+  EXPECT_FALSE(sink.notes_at_commit);
+}
+
 TEST(Neighbours, DeferNothing) {
   TestPair pair(4, 20us);
   ASSERT_TRUE(pair.checkpoint());
