@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sys/prctl.h>
 
+#include <atomic>
+#include <csignal>
 #include <thread>
 
 #include "cli/new_history.h"
@@ -25,6 +27,27 @@ struct Options {
   std::string to;
   bool confirmed = false;
   int timeout_s = 120;
+};
+
+// While an order stands, a signal must let the command withdraw it, or clients would wait for long.
+class Interruption {
+ public:
+  Interruption() {
+    for (auto& [number, earlier] : handlers_)
+      earlier = std::signal(number, [](int) { has_come_ = true; });
+  }
+  ~Interruption() {
+    for (const auto& [number, earlier] : handlers_) std::signal(number, earlier);
+  }
+
+  static void throw_if_come() {
+    if (has_come_) throw Error("The command was interrupted, so nothing was rewound.");
+  }
+
+ private:
+  static inline std::atomic<bool> has_come_ = false;
+  std::array<std::pair<int, sighandler_t>, 3> handlers_{
+      {{SIGINT, {}}, {SIGTERM, {}}, {SIGHUP, {}}}};
 };
 
 std::string time_of_state(const PastState& state) {
@@ -77,6 +100,7 @@ std::pair<std::optional<std::string>, daemon::Census> end_replicas(const config:
   if (const auto record = daemon::read_record(config).record) daemon::order_rewind(config, *record);
   for (const Time end = Clock::now() + kReplicasEndWithin;;
        std::this_thread::sleep_for(kLookEvery)) {
+    Interruption::throw_if_come();
     // This comes first, so whoever claims the service unseen makes the swap fail.
     auto old = daemon::insist(config, {.key = daemon::record_key(config)}).value;
     const std::optional<replica::Record> record = replica::decode_record(old.value_or(""));
@@ -91,8 +115,10 @@ std::pair<std::optional<std::string>, daemon::Census> end_replicas(const config:
 
 // Gives what was known once no replica lived.
 daemon::Census replace_service(const config::Config& config, NewHistory& history) {
+  const Interruption interruption;
   try {
     auto [old, census] = end_replicas(config);
+    Interruption::throw_if_come();
     history.begin(old, census.remembered);
     daemon::withdraw_restart(config);
     return std::move(census);
@@ -173,7 +199,13 @@ void rewind(const config::Config& config, const Options& options) {
     lineage = history.record().lineage;
     copy_checkpoint(state.segments, key.bytes, state.lineage, state.survey, history.target(),
                     show_progress("Copying"));
-    floor = floor_of(config, record, replace_service(config, history));
+    const daemon::Census census = replace_service(config, history);
+    floor = floor_of(config, record, census);
+    if (census.silent_machines) {
+      fmt::print(
+          "A replica that was paused or cut off keeps the old state, and joins only once "
+          "you restart `abreast` there.\n");
+    }
   }
   if (wait_until_served(config, lineage, options.timeout_s * 1s)) {
     fmt::print("The service has gone back to {}, and answers.\n", time_of_state(state));

@@ -136,25 +136,27 @@ class Rewinds(PointsTest):
         self.assertRegex(unconfirmed.stderr, r"(?s)in the [\d.]+ s since.*nothing was changed")
         self.assertEqual((ask(client, "ledger"), lab.status()["epoch"]), ([1], before))
 
-    def break_off_a_rewind(self, sign, cuts_power=True):
+    def break_off_a_rewind(self, sign, cuts_power=True, by=signal.SIGKILL):
         """The old history keeps its connections, and the new one resets them."""
         lab, client = self.start()
         moment = self.pay(client, 1)
         self.pay(client, 2)
         program = lab.state().nodes["a"].command[0]
         words = [program, "rewind", lab.layout.configuration("a"), "--to", moment, "--yes"]
-        with subprocess.Popen(lab.layout.on("a", words), start_new_session=True) as command:
+        with subprocess.Popen(lab.layout.on("a", words), start_new_session=True, stderr=subprocess.PIPE) as command:
             while sign not in lab.log("a"):  # a look at the status would often take too long
                 self.assertTrue(command.poll() is None or sign in lab.log("a"))
                 time.sleep(0.005)
-            os.killpg(command.pid, signal.SIGKILL)
+            os.killpg(command.pid, by)
+            said = command.stderr.read()
         if cuts_power:
             lab.fault("kill all")
             lab.restart(60)
-        else:
+        elif by == signal.SIGKILL:
             lab.wait_for("the replicas' end", lambda _: all("restarts the server" in lab.log(each) for each in "ab"))
         if self.ledger(lab) == [1, 2]:
             self.assertEqual(ask(client, "ledger"), [1, 2])
+            self.assertEqual(b"was interrupted" in said, by == signal.SIGINT, said)
         else:
             self.assertEqual(self.ledger(lab), [1])
             self.assertRaises(ConnectionResetError, ask, client, "1")
@@ -167,3 +169,19 @@ class Rewinds(PointsTest):
 
     def test_so_does_the_death_of_the_command_alone(self):
         self.break_off_a_rewind("takes the service back", cuts_power=False)
+
+    def test_an_interrupted_command_withdraws_its_order(self):
+        self.break_off_a_rewind("takes the service back", cuts_power=False, by=signal.SIGINT)
+
+    def test_a_replica_that_slept_through_it_joins_once_it_is_restarted(self):
+        lab, client = self.start()
+        moment = self.pay(client, 1)
+        lab.fault("pause b")
+        self.pay(client, 2)
+        self.assertIn("restart `abreast` there", lab.output_of("a", "rewind", "--to", moment, "--yes"))
+        lab.fault("resume")
+        self.assertEqual(self.ledger(lab), [1])
+        lab.fault("kill b")
+        lab.restart(30)
+        lab.kill("primary")
+        self.assertEqual(self.ledger(lab), [1])
