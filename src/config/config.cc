@@ -111,6 +111,7 @@ void read_keys(Document& file, Config& config) {
   file.optional("guest.restart").flag(guest.restart);
   file.optional("guest.inject").choice(guest.inject, {"none", "stack", "all"});
   file.optional("guest.cores").number(guest.cores, 1, guest::kMaxCores);
+  file.optional("guest.max_processes").number(guest.max_processes, 1, guest::kMaxProcesses);
   file.optional("guest.processor").choice(guest.processor, {"portable", "native"});
   file.optional("guest.hidden_features").texts(guest.hidden_features);
   file.optional("guest.runtime").path(guest.runtime);

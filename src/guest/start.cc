@@ -16,7 +16,9 @@
 #include "guest/core/low_window.h"
 #include "guest/core/machine.h"
 #include "guest/core/processor.h"
+#include "guest/core/slots.h"
 #include "guest/core/tracking.h"
+#include "guest/core/vessels.h"
 #include "guest/core/window.h"
 #include "guest/file_server/file_server.h"
 #include "guest/files/descriptors.h"
@@ -34,6 +36,7 @@
 #include "guest/filesystem/volumes.h"
 #include "guest/network/udp.h"
 #include "guest/operators_signals.h"
+#include "guest/processes/family.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/signals.h"
 #include "guest/signals/traps.h"
@@ -69,6 +72,18 @@ void prepare_core() {
   allowance::start_looking();
   drop_capabilities();
   trap_system_calls();
+}
+
+void prepare_vessel() {
+  watchdog::create();
+  watchdog::wind_up();
+  allowance::start_looking();
+  trap_system_calls();
+}
+
+void before_vessel_sleeps() {
+  aliases::settle_all();
+  watchdog::before_sleep();
 }
 
 void start_empty() {
@@ -122,6 +137,7 @@ void prepare_files_for_cut() {
 ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start(int, char**,
                                                                      char** environment) {
   first_environment = environment;
+  start_processes();
   map_machine();
   machine().started_at_ns = real_time_ns();
   machine().answer_twin = backups_disk::give_answer;
@@ -133,6 +149,11 @@ ABREAST_EXPORT __attribute__((constructor)) void abreast_guest_start(int, char**
   chance::find_sites();
   window::start();
   note_first_stack(environment);
+  slots::start();
+  vessels::start({.prepare = prepare_vessel,
+                  .before_sleep = before_vessel_sleeps,
+                  .after_waking = watchdog::after_waking});
+  take_process_apart = end_this_process;
   reserve_break();
   start_descriptors();
   start_file_mappings();

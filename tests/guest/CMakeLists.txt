@@ -3,7 +3,7 @@ set(programs coherence_checks small_differences lock_checks process_checks sqlit
     clock_server cloned_program debian_linux older_linux linux_without_scan
     signal_checks thread_checks threaded_server
     file_checks file_server library_checks page_writer racing_server register_checks sharing_server
-    drawing_server scattering_server
+    drawing_server scattering_server fork_checks forking_server
     sample_dialler sample_server posix_checks storing_server patching_server waiting_checks
     network_checks inotify_checks mapping_server)
 foreach(program ${programs})
@@ -66,6 +66,8 @@ abreast_test(exec_test SOURCES exec_test.cc USES guest_driver)
 if(TARGET exec_test)
   add_dependencies(exec_test ${executed} static_server)
 endif()
+
+abreast_test(processes_test SHARDS 2 SOURCES processes_test.cc USES guest_driver)
 
 abreast_test(mappings_test SHARDS 2 SOURCES mappings_test.cc USES guest_driver)
 

@@ -120,6 +120,7 @@ launch::GuestProcess::Options guest_options(const config::Config& config, size_t
       .mtu_bytes = static_cast<uint32_t>(std::min(mtu_bytes, config.service.mss + kHeaderBytes)),
       .most_mss = static_cast<uint32_t>(config.service.mss),
       .cores = guest.cores,
+      .max_processes = guest.max_processes,
       .portable = guest.processor == config::Processor::kPortable,
       .hidden_features = guest.hidden_features,
       .spin = config.machine.spin};

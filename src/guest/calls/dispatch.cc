@@ -28,6 +28,8 @@
 #include "guest/files/transfer.h"
 #include "guest/filesystem/stored_file.h"
 #include "guest/filesystem/unix_sockets.h"
+#include "guest/processes/family.h"
+#include "guest/processes/shared_memory.h"
 #include "guest/signals/alarms.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/signals.h"
@@ -50,14 +52,19 @@ long refuse_call(long number) {
     case SYS_clone3:  // libc then tries clone
     case SYS_rseq:
       return -ENOSYS;
-    case SYS_vfork:
-      return refuse_process(name_of(number));
     // Linux says this of files that can't be spliced, and only then does Go read and write instead.
     case SYS_splice:
       return refuse(name_of(number), "the runtime does not support it", EINVAL);
     default:
       return refuse(name_of(number), "the runtime does not support it", ENOSYS);
   }
+}
+
+long serve_clone(const Frame& frame, const CloneRequest& request) {
+  if ((request.flags & kThreadFlags) != kThreadFlags || request.stack == 0)
+    return serve_fork("fork", frame, request);
+  return sys_clone(frame, request.flags, request.stack, request.parent_id, request.child_id,
+                   request.local_storage);
 }
 
 long dispatch(Frame& frame) {
@@ -119,6 +126,10 @@ long dispatch(Frame& frame) {
     ABREAST_SERVE(munlock);
     ABREAST_SERVE(mlockall);
     ABREAST_SERVE(msync);
+    ABREAST_SERVE(shmget);
+    ABREAST_SERVE(shmat);
+    ABREAST_SERVE(shmdt);
+    ABREAST_SERVE(shmctl);
 
     ABREAST_SERVE(clock_gettime);
     ABREAST_SERVE(clock_getres);
@@ -161,6 +172,10 @@ long dispatch(Frame& frame) {
     ABREAST_SERVE(getresuid);
     ABREAST_SERVE(getresgid);
     ABREAST_SERVE(getgroups);
+    ABREAST_SERVE(getppid);
+    ABREAST_SERVE(getpgrp);
+    ABREAST_SERVE(getpgid);
+    ABREAST_SERVE(setpgid);
     ABREAST_SERVE(getsid);
     ABREAST_SERVE(setsid);
     ABREAST_SERVE(getpriority);
@@ -210,11 +225,14 @@ long dispatch(Frame& frame) {
     case SYS_ioctl:
       return call(serve_ioctl, arguments);
     case SYS_fork:
-      return refuse_fork(frame);
+      return serve_fork("fork", frame, {.flags = SIGCHLD});
+    case SYS_vfork:
+      return serve_fork("vfork", frame, {.flags = CLONE_VM | CLONE_VFORK | SIGCHLD});
     case SYS_clone:
-      if ((arguments[0] & CLONE_VM) == 0) return refuse_fork(frame);
-      return sys_clone(frame, arguments[0], arguments[1], reinterpret_cast<int*>(arguments[2]),
-                       reinterpret_cast<int*>(arguments[3]), arguments[4]);
+      return serve_clone(
+          frame, {static_cast<uint32_t>(arguments[0]), static_cast<uintptr_t>(arguments[1]),
+                  reinterpret_cast<int*>(arguments[2]), reinterpret_cast<int*>(arguments[3]),
+                  static_cast<uintptr_t>(arguments[4])});
     case SYS_exit:
       set_blocked_signals(UINT64_MAX);  // or the process's signals could end with the thread
       return call(sys_exit, arguments);
@@ -225,12 +243,6 @@ long dispatch(Frame& frame) {
       return running_thread->id;
     case SYS_getpid:
       return this_process().id;
-    case SYS_getpgrp:
-      return sys_getsid(0);
-    case SYS_getpgid:
-      return call(sys_getsid, arguments);
-    case SYS_getppid:
-      return kParentProcessId;
 
     case SYS_setuid:
     case SYS_setresuid:

@@ -1,11 +1,15 @@
 #include "guest/calls/fork.h"
 
+#include <sched.h>
+
 #include <utility>
 
 #include "guest/core/gauges.h"
 #include "guest/core/identity.h"
 #include "guest/core/process.h"
 #include "guest/core/refusals.h"
+#include "guest/core/slots.h"
+#include "guest/processes/family.h"
 #include "guest/signals/signals.h"
 
 namespace abreast::guest {
@@ -24,8 +28,6 @@ siginfo_t news_of_child() {
   return details;
 }
 
-}  // namespace
-
 long refuse_fork(const Frame& caller) {
   const long failure = refuse_process("fork");
   const Try now{now_ns(), caller.registers[REG_RSP], gauge(Limit::kFileNames).used};
@@ -41,7 +43,15 @@ long refuse_fork(const Frame& caller) {
   return kChildId;
 }
 
-long sys_wait4(pid_t process, int* status, int, rusage* usage) {
+}  // namespace
+
+long serve_fork(const char* call, const Frame& caller, const CloneRequest& request) {
+  if (slots::are_several()) return start_process(caller, request);
+  return (request.flags & CLONE_VM) == 0 ? refuse_fork(caller) : refuse_process(call);
+}
+
+long sys_wait4(pid_t process, int* status, int options, rusage* usage) {
+  if (slots::are_several()) return wait_for_status(process, status, options, usage);
   if (!this_process().has_pretended_child || (process > 0 && process != kChildId)) return -ECHILD;
   if (status != nullptr) *status = W_EXITCODE(0, SIGKILL);
   if (usage != nullptr) *usage = {};
@@ -50,6 +60,7 @@ long sys_wait4(pid_t process, int* status, int, rusage* usage) {
 }
 
 long sys_waitid(idtype_t kind, pid_t process, siginfo_t* details, int options) {
+  if (slots::are_several()) return wait_for_details(kind, process, details, options);
   if (!this_process().has_pretended_child || (kind == P_PID && process != kChildId) ||
       (options & WEXITED) == 0)
     return -ECHILD;

@@ -14,12 +14,14 @@
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
 #include "guest/core/resource_limits.h"
+#include "guest/core/slots.h"
 #include "guest/core/stretches.h"
 #include "guest/core/window.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/waiting.h"
 #include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/stored_file.h"
+#include "guest/processes/shared_memory.h"
 #include "guest/threads/long_call.h"
 
 namespace abreast::guest {
@@ -51,10 +53,13 @@ long commit(const char* call, size_t bytes, bool is_sparse) {
 
 // The server's own limits, from setrlimit(), count what it maps and not what it touches.
 bool within_own_limits(size_t more_mapped_bytes, size_t more_data_bytes) {
-  if (more_mapped_bytes > 0 && mapped_bytes + more_mapped_bytes > soft_limit(RLIMIT_AS))
+  if (more_mapped_bytes > 0 && soft_limit(RLIMIT_AS) != RLIM_INFINITY &&
+      privately_mapped_bytes() + length(space().shared) + more_mapped_bytes >
+          soft_limit(RLIMIT_AS)) {
     return false;
+  }
   if (more_data_bytes == 0 || soft_limit(RLIMIT_DATA) == RLIM_INFINITY) return true;
-  size_t data_bytes = mapped_bytes - length(space().uncommitted + space().backed);
+  size_t data_bytes = privately_mapped_bytes() - length(space().uncommitted + space().backed);
   return data_bytes + more_data_bytes <= soft_limit(RLIMIT_DATA);
 }
 
@@ -228,7 +233,29 @@ uintptr_t place_with_room_to_grow(size_t bytes) {
   return sys_munmap(stretch.lower(), length(stretch));
 }
 
+// It is taken, but not mapped.
+size_t unused_break_bytes() {
+  return space().break_start + kMaxBreakBytes - whole_pages(space().program_break);
+}
+
+// What the last build has left is at addresses of the first process's.
+bool can_be_shared(Node& file) {
+  return !file.is_on_disk() && find_unclaimed_mapping(file, 0, INT64_MAX) == nullptr;
+}
+
 }  // namespace
+
+size_t privately_mapped_bytes() {
+  return slots::are_several() ? window::taken_bytes() - unused_break_bytes() : mapped_bytes;
+}
+
+void release_address_space() {
+  shared_memory::unmap(slots::kSharedAddress, slots::kSharedBytes);
+  mapped_bytes += unused_break_bytes();
+  // That needs no more protected ranges than there are.
+  or_die(sys_munmap(window::kServerAddress, slots::private_bytes), "free a process's memory");
+  window::forget_free_stretches();
+}
 
 long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, int64_t offset) {
   bytes = whole_pages(bytes);
@@ -249,6 +276,12 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   bool fixed = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0;
   if (!fixed && (flags & MAP_32BIT) != 0) {
     return refuse("mmap", "the server's memory lies above 4 GiB", ENOMEM);
+  }
+  if (shared && slots::are_several() && fixed && file == nullptr)
+    return refuse("mmap", "memory that processes share can't have a fixed address", ENOMEM);
+  if (shared && slots::are_several() && !fixed && (file == nullptr || can_be_shared(file->node()))) {
+    if (!within_own_limits(bytes, 0)) return -ENOMEM;
+    return shared_memory::map(bytes, protection, flags, file, offset);
   }
   // What the last build left goes by way of its file only if the new mapping can't hold it, since
   // it would then count as a file's.
@@ -314,6 +347,10 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
 long sys_munmap(uintptr_t address, size_t bytes) {
   bytes = whole_pages(bytes);
   if (address % kPageBytes != 0 || bytes == 0) return -EINVAL;
+  if (slots::is_shared(address)) {
+    shared_memory::unmap(address, std::min(bytes, slots::kSharedBytes));
+    return 0;
+  }
   std::tie(address, bytes) = window::servers_part_of(address, bytes);
   if (bytes == 0) return 0;
   if (long failure = unmap_files_in_steps(address, bytes)) return failure;
@@ -328,7 +365,11 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
     return refuse("mremap", "only MREMAP_MAYMOVE is supported", EINVAL);
   }
   if (address % kPageBytes != 0 || bytes == 0 || new_bytes == 0) return -EINVAL;
-  if (!window::is_taken(address, bytes)) return -EFAULT;
+  if (slots::is_shared(address) && shared_memory::is_mapped(address, bytes)) {
+    if (new_bytes > bytes) return refuse("mremap", "memory that processes share can't grow", ENOMEM);
+  } else if (!window::is_taken(address, bytes)) {
+    return -EFAULT;
+  }
   if (long failure = new_bytes < bytes ? sys_munmap(address + new_bytes, bytes - new_bytes) : 0)
     return failure;
   if (new_bytes <= bytes) return address;
@@ -368,6 +409,8 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
 long sys_mprotect(uintptr_t address, size_t bytes, int protection) {
   bytes = whole_pages(bytes);
   if (address % kPageBytes != 0) return -EINVAL;
+  if (bytes != 0 && slots::is_shared(address))
+    return shared_memory::protect(address, bytes, protection);
   if (bytes != 0 && window::contains(address, bytes)) {
     if (const uintptr_t height = address - space().executed.stack_begin;
         (protection & PROT_GROWSDOWN) != 0 && height < kStackBytes) {
@@ -393,6 +436,10 @@ long sys_madvise(uintptr_t address, size_t bytes, int advice) {
   if (address % kPageBytes != 0) return -EINVAL;
   // A library that is granted this takes it that its state is never copied, and draws less entropy.
   if (advice == MADV_WIPEONFORK) return -EINVAL;
+  if (advice == MADV_DONTFORK && slots::are_several())
+    return refuse("madvise", "a child gets all of its parent's memory", EINVAL);
+  if (advice == MADV_DONTNEED && slots::is_shared(address))
+    return shared_memory::is_mapped(address, bytes) ? 0 : -ENOMEM;
   if (advice != MADV_DONTNEED && advice != MADV_FREE && advice != MADV_REMOVE) {
     return is_only_a_hint(advice) ? 0 : refuse("madvise", "the advice is not supported", EINVAL);
   }

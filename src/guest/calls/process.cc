@@ -4,7 +4,6 @@
 #include <sys/prctl.h>
 
 #include <cstdio>
-#include <utility>
 
 #include "guest/core/clock.h"
 #include "guest/core/gauges.h"
@@ -20,7 +19,9 @@ namespace {
 constexpr int64_t kClockTickNs = 10 * kMillisecond;
 
 bool is_self(pid_t process) {
-  return process == 0 || this_process().has_had_id(process) || find_thread(process) != nullptr;
+  if (process == 0 || find_process(process) == running_process) return true;
+  const Thread* thread = find_thread(process);
+  return thread != nullptr && thread->process == running_process;
 }
 
 int64_t uptime_ns() { return now_ns() - when_clock_shows(CLOCK_BOOTTIME, 0); }
@@ -46,7 +47,10 @@ long sys_sysinfo(struct sysinfo* details) {
 }
 
 long sys_prlimit64(pid_t process, unsigned resource, const rlimit* limit, rlimit* previous) {
-  if (!is_self(process)) return -ESRCH;
+  if (!is_self(process)) {
+    if (find_process(process) == nullptr && find_thread(process) == nullptr) return -ESRCH;
+    return refuse("prlimit", "a process can't reach another's limits", EPERM);
+  }
   rlimit before{};
   if (long failure = sys_getrlimit(resource, &before)) return failure;
   if (long failure = limit != nullptr ? sys_setrlimit(resource, limit) : 0) return failure;
@@ -116,16 +120,6 @@ long sys_prctl(int operation, unsigned long argument) {
     default:
       return refuse("prctl", "the operation is not supported", EINVAL);
   }
-}
-
-long sys_getsid(pid_t process) {
-  return !is_self(process)              ? -ESRCH
-         : this_process().leads_session ? this_process().id
-                                        : kParentProcessId;
-}
-
-long sys_setsid() {
-  return std::exchange(this_process().leads_session, true) ? -EPERM : this_process().id;
 }
 
 }  // namespace abreast::guest

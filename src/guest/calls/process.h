@@ -13,8 +13,6 @@
 
 namespace abreast::guest {
 
-inline constexpr int kParentProcessId = 1;
-
 long sys_uname(utsname* names);
 long sys_sysinfo(struct sysinfo* details);
 long sys_prlimit64(pid_t process, unsigned resource, const rlimit* limit, rlimit* previous);
@@ -24,8 +22,5 @@ long sys_times(tms* usage);
 // For setuid, setresgid and the like: succeeds if none of `ids` is a change from `current`.
 [[nodiscard]] long keep_identity(long current, std::span<const long> ids);
 long sys_prctl(int operation, unsigned long argument);
-// The server leads its own group and session, if it asks to; until then its parent does.
-long sys_getsid(pid_t process);
-long sys_setsid();
 
 }  // namespace abreast::guest

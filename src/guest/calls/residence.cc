@@ -4,8 +4,10 @@
 
 #include "guest/core/kernel.h"
 #include "guest/core/resource_limits.h"
+#include "guest/core/slots.h"
 #include "guest/core/window.h"
 #include "guest/filesystem/file_mappings.h"
+#include "guest/processes/shared_memory.h"
 
 namespace abreast::guest {
 namespace {
@@ -15,6 +17,7 @@ long check_mapped(uintptr_t address, size_t bytes) {
   uintptr_t first = address / kPageBytes * kPageBytes;
   bytes = window::whole_pages(address + bytes) - first;
   if (bytes == 0) return 0;
+  if (slots::is_shared(first)) return shared_memory::is_mapped(first, bytes) ? 0 : -ENOMEM;
   if (window::contains(first, bytes)) return window::is_taken(first, bytes) ? 0 : -ENOMEM;
   return kernel(SYS_msync, first, bytes, MS_ASYNC);  // the program, its libraries and its stack
 }
@@ -42,6 +45,7 @@ long sys_msync(uintptr_t address, size_t bytes, int flags) {
     return -EINVAL;
   }
   note_stores_to_files(address, bytes);
+  if (slots::is_shared(address)) shared_memory::note_stores(address, bytes);
   return check_mapped(address, bytes);
 }
 

@@ -27,6 +27,9 @@ struct AddressSpace {
   // The rest of that list is left untouched, and so takes no memory.
   AddressSpace() { protections.count = 0; }
 
+  size_t slot = 0;         // see slots.h
+  bool is_in_use = false;  // otherwise all of its slot is garbage
+
   // These two are core/window.cc's. The server has nothing from here up.
   uintptr_t untouched = window::kServerAddress;
   // The free stretches below `untouched`. No two touch.
@@ -44,6 +47,10 @@ struct AddressSpace {
 
   ExecutedProgram executed;
 
+  // These two are processes/shared_memory.cc's: what it has of that, and what it may never write.
+  Stretches shared;
+  Stretches shared_read_only;
+
   FileMappings* file_mappings = nullptr;  // filesystem/file_mappings.cc
   uint8_t* own_page_marks = nullptr;      // filesystem/own_pages.cc
 
@@ -52,9 +59,11 @@ struct AddressSpace {
   ProtectedRanges protections;
 };
 
-inline constinit Immortal<AddressSpace> first_address_space;
+// By slot. Null until that has been used.
+inline std::array<AddressSpace*, kMaxProcesses> address_spaces;
+inline AddressSpace* running_space = nullptr;
 
-// That of the process whose thread is running.
-inline AddressSpace& this_address_space() { return *first_address_space; }
+// The one that is at hand. It is the running thread's, except in a batch's own work.
+inline AddressSpace& this_address_space() { return *running_space; }
 
 }  // namespace abreast::guest

@@ -211,8 +211,10 @@ void note_kernels_times(uintptr_t begin, uintptr_t end) {
 }
 
 bool give_back_kernels_times(uintptr_t fault_address) {
-  return own().traps_counter && fault_address - own().kernels_times < own().kernels_times_bytes &&
-         !std::exchange(own().reads_kernels_times, true) && protect_kernels_times(PROT_READ);
+  if (!own().traps_counter || fault_address - own().kernels_times >= own().kernels_times_bytes)
+    return false;
+  own().reads_kernels_times = true;
+  return !std::exchange(machine().has_kernels_times, true) && protect_kernels_times(PROT_READ);
 }
 
 bool emulate(mcontext_t& context) {

@@ -1,5 +1,6 @@
 // What belongs to this machine and not to the image: a checkpoint neither copies nor replaces it.
 // Every other variable of the runtime is in the image. Each core has its own copy: see cores.h.
+// Vessels share one, but for its start: see vessels.h.
 #pragma once
 
 #include <array>
@@ -98,14 +99,36 @@ struct Machine {
   struct Watchdog {
     volatile bool wants_turn;
     volatile uint32_t ticks;  // in this batch
-    int batch_timer;
-    int turn_timer;
-    int64_t wound_at_ns;        // by the agreed clock
-    int64_t turns_ended_at_ns;  // by the real one
+    bool has_short_turns;
+    int64_t turns_ended_at_ns;  // by the real clock
   };
 
-  alignas(64) std::array<uint8_t, 256 << 10> stack;  // for making the image, and for parking
+  // See core/vessels.h.
+  struct Baton {
+    std::array<std::atomic<uint32_t>, kMaxProcesses> is_given;  // futexes
+    std::array<bool, kMaxProcesses> has_vessel;
+    size_t slot;  // these three say who is to have it next, and what that one goes on with
+    SuspendedStack* const* stack;
+    uintptr_t local_storage;
+  };
+
+  // Each vessel's own.
   alignas(64) std::array<uint8_t, 64 << 10> signal_stack;
+  alignas(64) std::array<uint8_t, 16 << 10> vessels_stack;
+  SuspendedStack* passing_stack;  // on that
+  size_t slot;
+  volatile bool is_asleep;  // another holds the baton
+  bool has_kernels_times;   // see chance.h
+  int batch_timer;          // these three are the watchdog's
+  int turn_timer;
+  int64_t wound_at_ns;  // by the agreed clock
+  int allowance_timer;
+  uintptr_t local_storage;           // as last given to the processor
+  ProtectedRanges protected_ranges;  // as last given to the kernel
+
+  // From here on, all vessels'.
+  alignas(kPageBytes) std::array<uint8_t, 256 << 10> stack;  // for making the image, and parking
+  Baton baton;
   alignas(64) std::array<uint8_t, 2 * wire::kMaxRecordBytes> record;
   alignas(64) std::array<uint8_t, 64 << 10> file_block;
   alignas(64) std::array<uint8_t, 64 << 10> read_block;  // on its way from a disk
@@ -123,8 +146,6 @@ struct Machine {
   uint32_t protection_changes;  // that this core has made, or caught up with
   uint64_t page_tables_seen;    // of those that core 0 has released
   Watchdog watchdog;
-  int allowance_timer;
-  uintptr_t local_storage;  // as last given to the processor
   uint64_t hardware_capabilities;
   uint32_t resumes_seen;
   void (*check_files)();  // see park()
@@ -140,9 +161,8 @@ struct Machine {
   std::array<LockedFile, 1024> locked_files;
   size_t locked_file_count;
   std::array<SignedFile, 16384> signed_files;
-  uint64_t file_era;                 // a new one begins whenever this machine has only stood by
-  int64_t files_checked_at_ns;       // by the agreed clock
-  ProtectedRanges protected_ranges;  // as last given to the kernel
+  uint64_t file_era;            // a new one begins whenever this machine has only stood by
+  int64_t files_checked_at_ns;  // by the agreed clock
   Digest published_remarks_hash;
   uint64_t lost_file;  // see core/setbacks.h
   int64_t warns_of_loss_at_ns;

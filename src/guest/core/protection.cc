@@ -185,6 +185,16 @@ LiftedProtection::~LiftedProtection() {
   }
 }
 
+void copy_protections_to(AddressSpace& copy, bool with_window) {
+  ProtectedRanges& list = copy.protections;
+  list.count = copy.unmapped_ranges = 0;
+  for (const Range& range : wanted().used()) {
+    if (!with_window && range.begin - kWindowAddress < kImageBytes) continue;
+    list.ranges[list.count++] = range;
+    if (is_unmapped(range)) ++copy.unmapped_ranges;
+  }
+}
+
 void apply_protections() {
   ProtectedRanges& applied = machine().protected_ranges;
   if (std::ranges::equal(applied.used(), wanted().used())) return;

@@ -16,6 +16,8 @@
 
 namespace abreast::guest {
 
+struct AddressSpace;
+
 inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
 inline constexpr size_t kMaxProtectedRanges = row_of(Limit::kProtectedRanges).most;
@@ -74,7 +76,11 @@ class LiftedProtection {
   uintptr_t end_;
 };
 
-// Call after a park, when the image may be the twin's. Other cores call it after any change.
+// For a fork: gives that one the list of this one, or only the part outside the window.
+void copy_protections_to(AddressSpace& copy, bool with_window);
+
+// Call after a park, when the image may be the twin's. Other cores call it after any change, and
+// vessels as they wake.
 void apply_protections();
 
 }  // namespace abreast::guest

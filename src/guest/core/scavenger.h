@@ -11,7 +11,7 @@
 
 namespace abreast::guest::scavenger {
 
-// The stretch, in whole pages of the window, may now hold garbage.
+// The stretch, in whole pages and by its lasting address (see slots.h), may now hold garbage.
 void add(uintptr_t address, size_t bytes);
 
 // Has a server that lets go of `bytes` do some of the work that is due, or a quick one would

@@ -11,10 +11,10 @@
 #include "guest/core/heap.h"
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
-#include "guest/core/low_window.h"
 #include "guest/core/machine.h"
 #include "guest/core/protection.h"
 #include "guest/core/scavenger.h"
+#include "guest/core/slots.h"
 #include "guest/core/stretches.h"
 
 namespace abreast::guest::window {
@@ -38,16 +38,18 @@ Immortal<Stretches> returned;
 Immortal<Stretches> blank;
 // What has yet to be adopted.
 Immortal<Stretches> inherited;
+// What has been taken of the memory that processes share.
+Immortal<Stretches> shared;
 
 AddressSpace& space() { return this_address_space(); }
 
-uintptr_t server_end() { return std::min(border, kServerEnd); }
+uintptr_t server_end() { return std::min(border, kServerAddress + slots::private_bytes); }
 
-void add_gap(uintptr_t begin, uintptr_t end) {
+void add_gap(uintptr_t begin, uintptr_t end, AddressSpace& to = space()) {
   auto* gap = new Gap;
   gap->begin = begin;
   gap->end = end;
-  space().gaps.insert(*gap);
+  to.gaps.insert(*gap);
 }
 
 // Returns how many bytes of [begin, end) were in gaps.
@@ -95,6 +97,8 @@ size_t make_gap(uintptr_t begin, uintptr_t end) {
 
 // Returns the new border, or 0 if the server has a mapping in the way.
 uintptr_t lower_border(size_t bytes) {
+  if (slots::are_several() && bytes > border - (slots::kSharedAddress + slots::kSharedBytes))
+    return 0;
   const bool ends_in_gap = !space().gaps.empty() && space().gaps.rbegin()->end == space().untouched;
   if (bytes > border - (ends_in_gap ? space().gaps.rbegin()->begin : space().untouched)) return 0;
   border -= bytes;
@@ -102,6 +106,23 @@ uintptr_t lower_border(size_t bytes) {
   if (border < space().untouched)
     remove_from_gaps(border, std::exchange(space().untouched, border));
   return border;
+}
+
+bool is_free_in(const AddressSpace& owner, uintptr_t address, size_t bytes) {
+  if (address >= owner.untouched) return true;
+  auto gap = owner.gaps.upper_bound(address);
+  return gap != owner.gaps.end() && gap->begin <= address &&
+         gap->end >= std::min(address + bytes, owner.untouched);
+}
+
+bool is_unused_in_view(uintptr_t page) {
+  if (const std::optional<slots::Place> place = slots::find_place(page)) {
+    const AddressSpace& owner = *address_spaces[place->slot];
+    return !owner.is_in_use ||
+           (place->address != 0 && is_free_in(owner, place->address, kPageBytes));
+  }
+  const uintptr_t address = page - slots::kViewAddress - region.image_offset + kWindowAddress;
+  return slots::is_shared(address) && !boost::icl::contains(*shared, address);
 }
 
 }  // namespace
@@ -205,18 +226,54 @@ void end_inheritance() {
   for (const Stretch& unused : *blank) scavenger::add(unused.lower(), length(unused));
 }
 
+uintptr_t lasting_address(uintptr_t address) {
+  return slots::are_several() ? slots::lasting_address(space().slot, address) : address;
+}
+
+uintptr_t take_shared(size_t bytes) {
+  uintptr_t address = slots::kSharedAddress;
+  for (const Stretch& taken : *shared) {
+    if (taken.lower() - address >= bytes) break;
+    address = taken.upper();
+  }
+  if (bytes > slots::kSharedAddress + slots::kSharedBytes - address) return 0;
+  *shared += Stretch(address, address + bytes);
+  gauge(Limit::kAddresses).used += bytes;
+  return address;
+}
+
+void give_back_shared(uintptr_t address, size_t bytes) {
+  *shared -= Stretch(address, address + bytes);
+  gauge(Limit::kAddresses).used -= bytes;
+  scavenger::add(lasting_address(address), bytes);
+}
+
+void forget_free_stretches() {
+  space().gaps.clear_and_dispose([](Gap* gap) { delete gap; });
+  space().untouched = kServerAddress;
+}
+
+void copy_free_stretches_to(AddressSpace& copy) {
+  for (const Gap& gap : space().gaps) add_gap(gap.begin, gap.end, copy);
+  copy.untouched = space().untouched;
+  gauge(Limit::kAddresses).used += taken_bytes();
+}
+
+size_t taken_bytes() {
+  size_t bytes = space().untouched - kServerAddress;
+  for (const Gap& gap : space().gaps) bytes -= gap.end - gap.begin;
+  return bytes;
+}
+
 bool is_unused(uintptr_t page) {
+  if (slots::is_in_view(page)) return is_unused_in_view(page);
   if (page >= border)
     return boost::icl::contains(*returned, page) || boost::icl::contains(*blank, page);
   return page >= space().untouched || is_free(page, kPageBytes);
 }
 
 bool is_free(uintptr_t address, size_t bytes) {
-  if (!contains(address, bytes)) return false;
-  if (address >= space().untouched) return true;
-  auto gap = space().gaps.upper_bound(address);
-  return gap != space().gaps.end() && gap->begin <= address &&
-         gap->end >= std::min(address + bytes, space().untouched);
+  return contains(address, bytes) && is_free_in(space(), address, bytes);
 }
 
 bool is_taken(uintptr_t address, size_t bytes) {
@@ -239,7 +296,7 @@ size_t give_back(uintptr_t address, size_t bytes) {
   size_t freed = make_gap(begin, end);
   protect_unmapped(begin, end - begin);
   gauge(Limit::kAddresses).used -= freed;
-  scavenger::add(begin, end - begin);
+  scavenger::add(lasting_address(begin), end - begin);
   return freed;
 }
 
@@ -259,7 +316,7 @@ size_t zero(uintptr_t address, size_t bytes) {
   const uintptr_t first = next_existing(address, end);
   if (first == end) return 0;
   const size_t existing = zero_existing(first, end - first);
-  scavenger::add(first, end - first);
+  scavenger::add(lasting_address(first), end - first);
   return existing;
 }
 
@@ -275,8 +332,9 @@ size_t copy(uintptr_t from, uintptr_t to, size_t bytes) {
 }
 
 uint64_t offset_of(uintptr_t address) {
-  if (address < low_window::kEnd) return address - low_window::kBegin;  // it is the first region
-  return address - kWindowAddress + region.image_offset;
+  const std::optional<uint64_t> offset = slots::find_offset(space().slot, address);
+  if (!offset) die("The runtime has taken an address for one of the image.");
+  return *offset;
 }
 
 uintptr_t next_existing(uintptr_t address, uintptr_t end) {

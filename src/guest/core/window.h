@@ -10,6 +10,10 @@
 
 #include "guest/core/machine.h"
 
+namespace abreast::guest {
+struct AddressSpace;
+}
+
 namespace abreast::guest::window {
 
 // The window holds the noted memory, then the rest of the runtime's, and from here the server's. At
@@ -55,8 +59,22 @@ bool inherit_borrowed(uintptr_t address, size_t bytes);
 bool adopt_inherited(uintptr_t address, size_t bytes);
 void keep_using(uintptr_t address, size_t bytes);
 void end_inheritance();
-// Whether neither the server nor the runtime has the page.
+// Whether neither the server nor the runtime has the page, which is given by its lasting address.
 bool is_unused(uintptr_t page);
+// As slots::lasting_address(), for the address space that is at hand.
+uintptr_t lasting_address(uintptr_t address);
+
+// Memory that processes share: the lowest free stretch of that size, or 0. The caller must zero()
+// it, by its lasting address.
+uintptr_t take_shared(size_t bytes);
+void give_back_shared(uintptr_t address, size_t bytes);
+
+// For a fork: gives an empty address space the same free stretches as the one that is at hand.
+void copy_free_stretches_to(AddressSpace& copy);
+// For an address space that has nothing mapped, as if it never had.
+void forget_free_stretches();
+// Of the server's part, in the address space that is at hand.
+size_t taken_bytes();
 
 // Of the server's part. All of it, in both.
 bool is_free(uintptr_t address, size_t bytes);
@@ -73,7 +91,8 @@ size_t copy(uintptr_t from, uintptr_t to, size_t bytes);
 // Like zero(), also for the low window, but the pages are not handed to the scavenger.
 size_t zero_existing(uintptr_t address, size_t bytes);
 
-uint64_t offset_of(uintptr_t address);  // in the image, of either window
+// In the image, for any address of that, as the address space that is at hand has it.
+uint64_t offset_of(uintptr_t address);
 
 // Which pages exist is this machine's own affair: it is not the same in twins.
 // The first that does from `address` on, or `end`.

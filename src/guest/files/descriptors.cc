@@ -77,6 +77,19 @@ void start_descriptors() {
   own().table = static_cast<DescriptorTable*>(window::take_for_runtime(sizeof(DescriptorTable)));
 }
 
+void copy_descriptors_to(Process& child) {
+  const Process::Descriptors& parents = own();
+  const ActingAs copier(child);
+  if (own().table == nullptr) start_descriptors();
+  own().all_open_below = own().ceiling = 0;
+  for (int fd = 0; fd < parents.ceiling; ++fd) {
+    if (File* file = parents.table->files[fd]) {
+      note(file, sizeof(File));
+      install_at(fd, file, parents.table->close_on_exec[fd] ? O_CLOEXEC : 0);
+    }
+  }
+}
+
 File* find_file(int fd) {
   File* file = fd >= 0 && fd < own().ceiling ? own().table->files[fd] : nullptr;
   if (file != nullptr) leases::recall(fd);
@@ -131,12 +144,19 @@ void replace_file(int fd, File& successor) {
   move_watches(old, successor);
   old.notify(EPOLLHUP);  // threads that poll it must look it up again
   // The count includes threads that wait in it, and they let go by themselves.
-  bool shared = old.descriptor_count > 1;
-  for (File*& entry :
-       std::span(own().table->files).subspan(shared ? 0 : fd, shared ? own().ceiling : 1)) {
-    if (entry != &old) continue;
-    entry = &successor;
-    ++successor.descriptor_count;
+  auto replace_in = [&](std::span<File*> entries) {
+    for (File*& entry : entries) {
+      if (entry != &old) continue;
+      entry = &successor;
+      ++successor.descriptor_count;
+    }
+  };
+  if (old.descriptor_count == 1) {
+    replace_in({&own().table->files[fd], 1});
+  } else {
+    for_each_process([&](const Process& each) {
+      replace_in(std::span(each.descriptors.table->files).first(each.descriptors.ceiling));
+    });
   }
   old.descriptor_count -= successor.descriptor_count - 1;
   let_go_of(old);
@@ -231,6 +251,10 @@ long sys_ioctl(int fd, unsigned request, int* argument) {
     case FIOCLEX:
     case FIONCLEX:
       return sys_fcntl(fd, F_SETFD, request == FIOCLEX ? FD_CLOEXEC : 0);
+    case FIOASYNC: {
+      const int others = file->serve_fcntl(F_GETFL, 0) & ~O_ASYNC;
+      return file->serve_fcntl(F_SETFL, others | (*argument != 0 ? O_ASYNC : 0));
+    }
     case TCGETS:
     case TIOCGPGRP:
     case TIOCGWINSZ:

@@ -1,6 +1,7 @@
 // The server's table of descriptors, and the calls that work on any of them.
 #pragma once
 
+#include "guest/core/process.h"
 #include "guest/files/file.h"
 #include "guest/limits.h"
 
@@ -9,6 +10,8 @@ namespace abreast::guest {
 inline constexpr int kMaxDescriptors = row_of(Limit::kDescriptors).most;
 
 void start_descriptors();
+// For a fork: gives a process that has none the descriptors of this one.
+void copy_descriptors_to(Process& child);
 
 // Null if `fd` is not open.
 File* find_file(int fd);

@@ -51,9 +51,12 @@ class Epoll final : public File {
 
   Epoll() : File(kKind) {}
   ~Epoll() override {
-    for (int fd = 0; fd < descriptor_ceiling(); ++fd) {
-      if (File* file = find_file(fd)) remove_watches(*file, this);
-    }
+    for_each_process([&](Process& process) {
+      const ActingAs owner(process);
+      for (int fd = 0; fd < descriptor_ceiling(); ++fd) {
+        if (File* file = find_file(fd)) remove_watches(*file, this);
+      }
+    });
     kept_open->visit_while([&](KeptOpen& kept) {
       remove_watches(noted(kept.file), this);
       return true;

@@ -17,6 +17,8 @@
 
 namespace abreast::guest {
 
+class ParcelInCall;
+
 // The server's buffers for one read or write, used up from the front.
 class Buffers {
  public:
@@ -32,6 +34,8 @@ class Buffers {
   size_t skip(size_t most);
   size_t drain_to(MutableBytes destination);
   size_t drain_to(ChunkQueue& destination, size_t most);
+
+  ParcelInCall* files = nullptr;  // that go with the bytes, if the call has control data
 
  private:
   const iovec* next_;

@@ -4,6 +4,7 @@
 
 #include "guest/core/buffer_pool.h"
 #include "guest/files/file.h"
+#include "guest/files/parcel.h"
 
 namespace abreast::guest {
 
@@ -28,6 +29,10 @@ class PipeEnd {
   void reset_peer();
   int take_error() { return std::exchange(error_, 0); }
 
+  // As the owner's notify(), and with O_ASYNC it sends SIGIO too. `code` is POLL_IN or the like.
+  void tell(uint32_t events, int code);
+  pid_t signalled_id = 0;  // as F_SETOWN has it
+
   // For the owner's methods of the same names.
   [[nodiscard]] long read(Buffers& buffers, int flags);
   [[nodiscard]] long write(Buffers& buffers);
@@ -40,12 +45,17 @@ class PipeEnd {
   using Pool = BufferPool<Limit::kPipeBuffers>;
 
   size_t room() const;
+  // Gives the first parcel to the call, if that has read any of its bytes.
+  void pass_parcel(uint64_t read_to, Buffers& buffers, bool is_peek);
   bool peer_has_finished() const { return peer_ == nullptr || peer_->finished_; }
 
   File& owner_;
   PipeEnd* peer_ = nullptr;
   bool finished_ = false;
+  bool has_lacked_room_ = false;
   int error_ = 0;
+  uint64_t bytes_read_ = 0;
+  List<Parcel, &Parcel::link> parcels_;  // that go with the unread bytes
   Pool::Loan loan_;
   ChunkQueue unread_;
 };

@@ -2,6 +2,8 @@
 
 #include <sys/signalfd.h>
 
+#include <bitset>
+
 #include "guest/core/immortal.h"
 #include "guest/files/descriptors.h"
 #include "guest/signals/signals.h"
@@ -20,6 +22,7 @@ signalfd_siginfo as_record(const siginfo_t& details) {
   } else {
     record.ssi_pid = details.si_pid;
     record.ssi_uid = details.si_uid;
+    if (details.si_signo == SIGCHLD && details.si_code > 0) record.ssi_status = details.si_status;
   }
   return record;
 }
@@ -31,6 +34,7 @@ struct SignalFile final : File {
 
   long read(Buffers& buffers, int) override {
     if (buffers.remaining() < sizeof(signalfd_siginfo)) return -EINVAL;
+    askers.set(this_process().slot);
     long total = 0;
     while (buffers.remaining() >= sizeof(signalfd_siginfo)) {
       auto details = take_signal(wanted);
@@ -41,18 +45,21 @@ struct SignalFile final : File {
   }
 
   uint32_t readiness() override {
+    askers.set(this_process().slot);
     return (running_thread->signals.waiting() & wanted) != 0 ? uint32_t{EPOLLIN} : 0;
   }
 
   ListLink link;
   uint64_t wanted = 0;
+  // It gives each process its own signals, so only one that has asked can be waiting for those.
+  std::bitset<kMaxProcesses> askers;
 };
 
 Immortal<List<SignalFile, &SignalFile::link>> signal_files;
 
 void notify_signal_files() {
   signal_files->visit_while([](SignalFile& file) {
-    file.notify(EPOLLIN);
+    if (file.askers[this_process().slot]) file.notify(EPOLLIN);
     return true;
   });
 }

@@ -48,6 +48,7 @@ class Socket : public File {
   Socket() : File(kKind) {}
 
   virtual int type() const { return SOCK_STREAM; }
+  virtual bool passes_files() const { return false; }
   // Whether the next build can be given it.
   virtual bool can_be_handed_over() const { return false; }
   [[nodiscard]] virtual long bind(const SocketAddress&) { return -EINVAL; }

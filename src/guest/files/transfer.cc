@@ -7,6 +7,8 @@
 #include "guest/core/refusals.h"
 #include "guest/files/datagram_socket.h"
 #include "guest/files/descriptors.h"
+#include "guest/files/parcel.h"
+#include "guest/files/socket.h"
 #include "guest/files/waiting.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/inner_waits.h"
@@ -44,11 +46,13 @@ long peek_at_all(File& file, Buffers& buffers, int flags) {
   return result < 0 && file.unread_bytes() > 0 ? file.read(buffers, flags) : result;
 }
 
-long receive(File* file, const iovec* vectors, size_t vector_count, int flags) {
+long receive(File* file, const iovec* vectors, size_t vector_count, int flags,
+             ParcelInCall* files = nullptr) {
   if (file == nullptr || !file->may_read()) return -EBADF;
   if (vector_count > IOV_MAX) return -EINVAL;
   if ((flags & MSG_ERRQUEUE) != 0) return -EAGAIN;
   Buffers buffers(vectors, vector_count);
+  buffers.files = files;
   if ((flags & MSG_OOB) != 0) return file->read_urgent(buffers, flags);
   note_transfer(*file, Errand::kBegun);
   bool wait_for_all = (flags & MSG_WAITALL) != 0;
@@ -68,18 +72,20 @@ long receive(File* file, const iovec* vectors, size_t vector_count, int flags) {
     });
     if (count <= 0) return total > 0 ? total : count;
     total += count;
-    if (!wait_for_all) break;
+    if (!wait_for_all || (buffers.files != nullptr && buffers.files->parcel != nullptr)) break;
   }
   return total;
 }
 
-long send(File* file, const iovec* vectors, size_t vector_count, int flags) {
+long send(File* file, const iovec* vectors, size_t vector_count, int flags,
+          ParcelInCall* files = nullptr) {
   if (file == nullptr || !file->may_write()) return -EBADF;
   if (vector_count > IOV_MAX) return -EINVAL;
   if ((flags & MSG_OOB) != 0) return refuse("send", "urgent data is not supported", EOPNOTSUPP);
   if ((flags & MSG_FASTOPEN) != 0) return refuse("send", "Fast Open is not supported", EOPNOTSUPP);
   note_transfer(*file, Errand::kDone);
   Buffers buffers(vectors, vector_count);
+  buffers.files = files;
   long total = 0;
   std::optional<int64_t> deadline_ns;
   do {
@@ -96,6 +102,10 @@ long send(File* file, const iovec* vectors, size_t vector_count, int flags) {
 }
 
 bool is_no_socket(const File* file) { return file != nullptr && file->kind != File::Kind::kSocket; }
+
+bool passes_files(File* socket) {
+  return socket != nullptr && static_cast<Socket*>(socket)->passes_files();
+}
 
 long receive_datagram(DatagramSocket& socket, iovec vector, int flags, sockaddr* address,
                       socklen_t* address_length) {
@@ -136,9 +146,12 @@ long sys_recvmsg(int fd, msghdr* message, int flags) {
   if (is_no_socket(file)) return -ENOTSOCK;
   if (auto* socket = DatagramSocket::from(file)) return socket->receive_message(*message, flags);
   message->msg_namelen = 0;
-  message->msg_controllen = 0;
-  long count = receive(file, message->msg_iov, message->msg_iovlen, flags);
+  const size_t room = std::exchange(message->msg_controllen, 0);
+  ParcelInCall* files = passes_files(file) ? &ParcelInCall::make() : nullptr;
+  long count = receive(file, message->msg_iov, message->msg_iovlen, flags, files);
   message->msg_flags = count > 0 ? flags & MSG_OOB : 0;
+  if (count < 0) message->msg_controllen = room;  // the call may be made again
+  if (files != nullptr) files->unpack(*message, room, flags);
   return count;
 }
 
@@ -165,10 +178,14 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
   File* file = find_file(fd);
   if (is_no_socket(file)) return -ENOTSOCK;
   if (auto* socket = DatagramSocket::from(file)) return socket->send_message(*message, flags);
+  ParcelInCall* files = nullptr;
   if (message->msg_controllen != 0) {
-    return refuse("sendmsg", "control messages are not supported", EOPNOTSUPP);
+    if (!passes_files(file))
+      return refuse("sendmsg", "control messages are not supported", EOPNOTSUPP);
+    files = &ParcelInCall::make();
+    if (long failure = files->pack(*message)) return failure;
   }
-  return send(file, message->msg_iov, message->msg_iovlen, flags);
+  return send(file, message->msg_iov, message->msg_iovlen, flags, files);
 }
 
 }  // namespace abreast::guest

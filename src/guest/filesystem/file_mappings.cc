@@ -37,7 +37,7 @@ auto& by_address() { return this_address_space().file_mappings->by_address; }
 void add(Mapping& mapping) {
   if (!mapping.is_unclaimed) mapping.file->hold();
   mapping.file->mappings().push_back(mapping);
-  by_address().insert(mapping);
+  if (mapping.space != nullptr) mapping.space->file_mappings->by_address.insert(mapping);
 }
 
 void add_unclaimed(Node& file, int64_t offset, uintptr_t begin, uintptr_t end) {
@@ -94,7 +94,8 @@ auto mappings_in(uintptr_t address, size_t bytes) {
 
 // Nothing is stored through a mapping that is unclaimed, so it is nobody's alias.
 bool share_bytes(const MappedRange& first, const MappedRange& second) {
-  return first.shared && second.shared && first.begin != second.begin && !first.is_unclaimed &&
+  const bool are_one = first.begin == second.begin && first.space == second.space;
+  return first.shared && second.shared && !are_one && !first.is_unclaimed &&
          !second.is_unclaimed && first.offset < second.end_offset() &&
          second.offset < first.end_offset();
 }
@@ -103,6 +104,12 @@ bool must_be_aliased(const MappedRange& mapping) {
   return mapping.shared && mapping.file->mappings().find([&](const Mapping& other) {
     return share_bytes(mapping, other) &&
            ((mapping.protection | other.protection) & PROT_WRITE) != 0;
+  }) != nullptr;
+}
+
+bool shares_with_another_process(const MappedRange& mapping) {
+  return mapping.file->mappings().find([&](const Mapping& other) {
+    return other.space != mapping.space && share_bytes(mapping, other);
   }) != nullptr;
 }
 
@@ -149,8 +156,15 @@ void supersede_unclaimed(Mapping& mapping) {
   // The server's own protections come first.
   const Gauge& ranges = gauge(Limit::kProtectedRanges);
   if (!mapping.was_writable && ranges.used > ranges.limit / 2) mapping.watched = false;
-  if (mapping.watched && (protection & PROT_WRITE) != 0 && !std::exchange(has_watched, true))
-    own_pages::prepare();
+  if (mapping.watched && (protection & PROT_WRITE) != 0) {
+    if (!has_watched) has_watched = true;
+    own_pages::prepare(*mapping.space);
+  }
+  if (mapping.aliased && shares_with_another_process(mapping)) {
+    static_cast<MappedRange&>(mapping) = before;
+    return refuse("mmap", "writable bytes of a file that processes share can't have a fixed address",
+                  ENOMEM);
+  }
   if (mapping.aliased && cores::are_several()) {
     static_cast<MappedRange&>(mapping) = before;
     return refuse("mmap", "shared mappings of the same writable bytes need guest.cores = 1",
@@ -220,8 +234,52 @@ bool is_kept(const Mapping& mapping) {
 
 }  // namespace
 
-void start_file_mappings() {
-  this_address_space().file_mappings = window::make_for_runtime<FileMappings>();
+void start_file_mappings(AddressSpace& space) {
+  if (space.file_mappings == nullptr) space.file_mappings = window::make_for_runtime<FileMappings>();
+  space.file_mappings->ranges_of_own_pages = 0;
+}
+
+bool has_unshareable_mapping() {
+  return std::ranges::any_of(by_address(), [](const Mapping& each) {
+    return each.holds_bytes() || each.aliased;
+  });
+}
+
+void copy_file_mappings_to(AddressSpace& copy) {
+  start_file_mappings(copy);
+  copy.file_mappings->ranges_of_own_pages = this_address_space().file_mappings->ranges_of_own_pages;
+  for (const Mapping& own : by_address()) {
+    auto& mapping = *new Mapping;
+    static_cast<MappedRange&>(mapping) = own;
+    mapping.space = &copy;
+    add(mapping);
+    if (own.watched && own.was_writable) own_pages::copy_to(copy, own.begin, own.end);
+  }
+}
+
+Mapping& map_for_all(Node& file, int64_t offset, uintptr_t begin, uintptr_t end) {
+  auto& mapping = *new Mapping;
+  static_cast<MappedRange&>(mapping) = {
+      .file = &file, .begin = begin, .end = end, .offset = offset, .shared = true, .space = nullptr};
+  add(mapping);
+  const int64_t last = std::min(mapping.end_offset(), file.size());
+  for (int64_t at = offset; at < last && (at = file.next_data(at, last)) < last;) {
+    Mapping step;
+    static_cast<MappedRange&>(step) = mapping.within(at, at + LongCall::kStepBytes);
+    (void)file.fill(step);  // only a disk can fail
+    at = step.end_offset();
+    SoleCall::count(static_cast<int64_t>(step.bytes()), true);
+  }
+  mapping.protection = kReadWrite;
+  mapping.may_write = mapping.was_writable = true;
+  return mapping;
+}
+
+void unmap_for_all(Mapping& mapping) {
+  Node& file = *mapping.file;
+  file.take_back(mapping);
+  delete &mapping;
+  file.release();
 }
 
 Mapping* mapping_at(uintptr_t address) {
@@ -245,9 +303,9 @@ bool let_store(uintptr_t address) {
     // Its later stores will be known only by what they change.
     begin = mapping->begin;
     end = mapping->end;
-  } else if (own_pages::include(begin)) {
-    while (begin > mapping->begin && own_pages::include(begin - kPageBytes)) begin -= kPageBytes;
-    while (end < mapping->end && own_pages::include(end)) end += kPageBytes;
+  } else if (own_pages::include(*mapping->space, begin)) {
+    while (begin > mapping->begin && own_pages::include(*mapping->space, begin - kPageBytes)) begin -= kPageBytes;
+    while (end < mapping->end && own_pages::include(*mapping->space, end)) end += kPageBytes;
   }
   own_pages::add(address / kPageBytes * kPageBytes);
   const uint64_t before = ranges.used;
@@ -318,7 +376,7 @@ long map_file(const MappedRange& range, bool may_pause) {
 }
 
 void keep_for_heir(const Mapping& mapping, Bequest& bequest) {
-  if (mapping.holds_bytes() && bequest.kept_count < bequest.kept.size())
+  if (mapping.holds_bytes() && !slots::are_several() && bequest.kept_count < bequest.kept.size())
     bequest.kept[bequest.kept_count++] = region_of(mapping);
 }
 
@@ -337,6 +395,7 @@ const Mapping* find_kept_mapping(Node& file, int64_t offset) {
 }
 
 void write_place_of(const Mapping& mapping, state::Writer& writer) {
+  if (slots::are_several()) return;  // the next guest has only its first process, and nothing shared
   writer.add(state::KeptMemory{mapping.offset, mapping.begin, mapping.bytes()});
 }
 

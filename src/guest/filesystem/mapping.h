@@ -4,9 +4,12 @@
 #include <boost/intrusive/set.hpp>
 
 #include "base/bytes.h"
+#include "guest/core/address_space.h"
 #include "guest/core/heap.h"
 #include "guest/core/list.h"
 #include "guest/core/protection.h"
+#include "guest/core/slots.h"
+#include "guest/core/vessels.h"
 #include "guest/core/window.h"
 #include "guest/filesystem/own_pages.h"
 
@@ -20,6 +23,11 @@ struct MappedRange {
   int64_t offset_of(uintptr_t address) const { return offset + (address - begin); }
   int64_t end_offset() const { return offset_of(end); }
   size_t bytes() const { return end - begin; }
+  // Where the runtime finds `begin`, whichever process is running.
+  uintptr_t reach() const {
+    return space == running_space ? begin
+                                  : slots::lasting_address(space != nullptr ? space->slot : 0, begin);
+  }
   // As much of it as has the file's [from, to), which must be some.
   MappedRange within(int64_t from, int64_t to) const {
     MappedRange part = *this;
@@ -45,6 +53,8 @@ struct MappedRange {
   bool is_unclaimed = false;  // see adopt_mapping()
   bool aliased = false;       // see aliases.h
   bool watched = false;       // see own_pages.h. Its own pages may be writable
+
+  AddressSpace* space = running_space;  // null for all: see map_for_all()
 };
 
 // The memory holds a copy of the file's bytes, which the node keeps up to date. While a mapping is
@@ -56,7 +66,7 @@ struct Mapping : MappedRange, boost::intrusive::set_base_hook<>, heap::Allocated
     from = std::max(from, offset);
     to = std::min(to, end_offset());
     if (from >= to) return {};
-    return {reinterpret_cast<uint8_t*>(begin + (from - offset)), static_cast<size_t>(to - from)};
+    return {reinterpret_cast<uint8_t*>(reach() + (from - offset)), static_cast<size_t>(to - from)};
   }
 
   // Calls `change(that part, its offset)`, if there is one, and has it writable meanwhile.
@@ -67,7 +77,7 @@ struct Mapping : MappedRange, boost::intrusive::set_base_hook<>, heap::Allocated
     auto address = reinterpret_cast<uintptr_t>(memory.data());
     uintptr_t first = address / kPageBytes * kPageBytes;
     LiftedProtection lifted(first, window::whole_pages(address + memory.size()) - first);
-    change(memory, offset_of(address));
+    change(memory, std::max(from, offset));
   }
 
   void zero(int64_t from, int64_t to) const {
@@ -84,8 +94,10 @@ struct Mapping : MappedRange, boost::intrusive::set_base_hook<>, heap::Allocated
 
   // The pages from that offset on are the file's again.
   void disown_from(int64_t from) const {
+    if (!watched || !was_writable) return;
+    const vessels::Visit visit(*space);
     const MutableBytes memory = part(window::whole_pages(from), end_offset());
-    if (memory.empty() || !watched || !was_writable) return;
+    if (memory.empty()) return;
     const auto address = reinterpret_cast<uintptr_t>(memory.data());
     own_pages::remove(address, end);
     watch_from(address);

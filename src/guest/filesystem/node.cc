@@ -268,7 +268,8 @@ void Node::write_to_private(Mapping& mapping, Bytes source, int64_t offset) {
   mapping.change(first, window::whole_pages(end), [&](MutableBytes pages, int64_t pages_at) {
     MutableBytes before = MutableBytes(machine().file_block).first(kPage);
     for (int64_t at = pages_at; at < pages_at + std::ssize(pages); at += kPage) {
-      if (mapping.watched && own_pages::include(mapping.begin + (at - mapping.offset))) continue;
+      if (mapping.watched && own_pages::include(*mapping.space, mapping.begin + (at - mapping.offset)))
+        continue;
       std::ranges::fill(before.subspan(read(before, at)), 0);
       if (std::memcmp(&pages[at - pages_at], before.data(), kPage) != 0) continue;
       int64_t from = std::max(at, offset);
@@ -302,7 +303,7 @@ int64_t Node::next_data(int64_t offset, int64_t end) {
     if (part.empty() || !mapping.holds_bytes()) return true;
     auto begin = reinterpret_cast<uintptr_t>(part.data());
     uintptr_t found = window::next_existing(begin, begin + part.size());
-    if (found < begin + part.size()) first = mapping.offset_of(found);
+    if (found < begin + part.size()) first = mapping.offset + (found - mapping.reach());
     return true;
   });
   return first;
@@ -319,7 +320,7 @@ void Node::for_each_page_of_data(const Mapping& mapping, Visit visit) {
 void Node::fill_from_image(const Mapping& mapping) {
   aliases::settle(*this);
   mapping.zero(0, size());
-  LiftedProtection lifted(mapping.begin, mapping.end - mapping.begin);
+  LiftedProtection lifted(mapping.reach(), mapping.bytes());
   for_each_page_of_data(mapping, [&](MutableBytes page, int64_t at) { read_at_rest(page, at); });
 }
 

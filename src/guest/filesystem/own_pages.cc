@@ -3,24 +3,31 @@
 #include <algorithm>
 
 #include "guest/core/address_space.h"
+#include "guest/core/slots.h"
 #include "guest/core/window.h"
 
 namespace abreast::guest::own_pages {
 namespace {
 
 // A byte for each page. Nearly all of it is never touched.
-uint8_t*& marks() { return this_address_space().own_page_marks; }
-
-uint8_t* mark_of(uintptr_t page) { return &marks()[(page - window::kServerAddress) / kPageBytes]; }
+uint8_t* mark_of(uintptr_t page, const AddressSpace& space = this_address_space()) {
+  return &space.own_page_marks[(page - window::kServerAddress) / kPageBytes];
+}
 
 }  // namespace
 
-void prepare() {
-  constexpr size_t kServersPages = row_of(Limit::kAddresses).most * kMib / kPageBytes;
-  if (marks() == nullptr) marks() = static_cast<uint8_t*>(window::take_for_runtime(kServersPages));
+void prepare(AddressSpace& space) {
+  if (space.own_page_marks != nullptr) return;
+  space.own_page_marks =
+      static_cast<uint8_t*>(window::take_for_runtime(slots::private_bytes / kPageBytes));
 }
 
-bool include(uintptr_t page) { return *mark_of(page) != 0; }
+bool include(const AddressSpace& space, uintptr_t page) { return *mark_of(page, space) != 0; }
+
+void copy_to(AddressSpace& copy, uintptr_t begin, uintptr_t end) {
+  prepare(copy);
+  std::copy(mark_of(begin), mark_of(end), mark_of(begin, copy));
+}
 
 void add(uintptr_t page) { *mark_of(page) = 1; }
 

@@ -5,13 +5,17 @@
 
 #include <cstdint>
 
+#include "guest/core/address_space.h"
+
 namespace abreast::guest::own_pages {
 
 // All addresses are of whole pages in the server's part of the window.
 
 // Call before the first mapping is watched. The rest allocates nothing, so a fault's handler may.
-void prepare();
-bool include(uintptr_t page);
+void prepare(AddressSpace& space);
+bool include(const AddressSpace& space, uintptr_t page);
+// For a fork.
+void copy_to(AddressSpace& copy, uintptr_t begin, uintptr_t end);
 void add(uintptr_t page);
 void remove(uintptr_t begin, uintptr_t end);
 

@@ -4,10 +4,34 @@
 
 #include <algorithm>
 
+#include "guest/core/immortal.h"
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/interest.h"
 
 namespace abreast::guest {
+namespace {
+
+// A process that waits for a lock.
+struct Waiter {
+  const void* owner;
+  const void* blocker;
+  const RangeLocks* locks;
+  ListLink link;
+};
+Immortal<List<Waiter, &Waiter::link>> waiters;
+
+// Linux follows the chain no further either.
+bool closes_a_circle(const Waiter& waiter) {
+  constexpr int kLongestChain = 10;
+  const Waiter* last = &waiter;
+  for (int left = kLongestChain; last != nullptr && left > 0; --left) {
+    if (last->blocker == waiter.owner) return true;
+    last = waiters->find([&](const Waiter& each) { return each.owner == last->blocker; });
+  }
+  return false;
+}
+
+}  // namespace
 
 std::optional<RangeLocks::Range> RangeLocks::find_conflict(const Range& wanted) {
   if (wanted.type == F_UNLCK) return std::nullopt;
@@ -23,10 +47,15 @@ std::optional<RangeLocks::Range> RangeLocks::find_conflict(const Range& wanted) 
 }
 
 long RangeLocks::set(const Range& wanted, bool wait) {
-  while (find_conflict(wanted)) {
+  while (const std::optional<Range> held = find_conflict(wanted)) {
     if (!wait) {
       spend(Effort::kGlance);
       return -EAGAIN;
+    }
+    Waiter waiter{wanted.owner, held->owner, this};
+    if (wanted.owner == running_process) {
+      if (closes_a_circle(waiter)) return -EDEADLK;
+      waiters->push_back(waiter);
     }
     Interest interest;
     interest.start(this, UINT32_MAX);
@@ -39,6 +68,11 @@ long RangeLocks::set(const Range& wanted, bool wait) {
 
 void RangeLocks::grant(const Range& wanted) {
   replace(wanted);
+  // Each looks again, and until then is in no circle.
+  waiters->visit_while([&](Waiter& each) {
+    if (each.blocker == wanted.owner && each.locks == this) each.link.unlink();
+    return true;
+  });
   wake_interested(this, UINT32_MAX);
 }
 

@@ -13,7 +13,7 @@ namespace abreast::guest {
 class RangeLocks {
  public:
   struct Range {
-    // An open file description, another program, or null for the server's process as a whole.
+    // An open file description, another program, or a Process.
     const void* owner = nullptr;
     int64_t first = 0;
     int64_t last = INT64_MAX;
@@ -23,7 +23,8 @@ class RangeLocks {
   // The lowest lock of another owner that is in the way of `wanted`.
   std::optional<Range> find_conflict(const Range& wanted);
   // Replaces whatever the owner has in the range, if nothing is in the way. Otherwise gives
-  // -EAGAIN, or with `wait` lets other threads run until it can; a signal gives -ERESTART.
+  // -EAGAIN, or with `wait` lets other threads run until it can; a signal gives -ERESTART,
+  // and a circle of processes that wait for each other -EDEADLK.
   [[nodiscard]] long set(const Range& wanted, bool wait);
   // For one that has no conflict.
   void grant(const Range& wanted);

@@ -160,7 +160,7 @@ long StoredFile::serve_fcntl(int command, long argument) {
 // A POSIX lock is the process's, and goes when any descriptor of its file is closed.
 void StoredFile::on_close() {
   if ((idle_flags_ & O_PATH) != 0) return;
-  node_.record_locks.unlock_all(nullptr);
+  node_.record_locks.unlock_all(running_process);
   if (node_.is_on_disk()) disk_locks::follow(node_);
 }
 
@@ -182,7 +182,8 @@ long StoredFile::lock_records(int command, struct flock& request) {
   if (!of_process && request.l_pid != 0) return -EINVAL;
   if (request.l_whence < SEEK_SET || request.l_whence > SEEK_END) return -EINVAL;
 
-  RangeLocks::Range wanted{.owner = of_process ? nullptr : this, .type = request.l_type};
+  RangeLocks::Range wanted{.owner = this, .type = request.l_type};
+  if (of_process) wanted.owner = running_process;
   if (__builtin_add_overflow(start_of(request.l_whence), request.l_start, &wanted.first)) {
     return -EOVERFLOW;
   }
@@ -204,11 +205,12 @@ long StoredFile::lock_records(int command, struct flock& request) {
   if (!held && node_.is_on_disk())
     request = disk_locks::find_conflict(node_, wanted).value_or(request);
   if (!held) return 0;
+  const Process* holder = find_process_if([&](const Process& each) { return &each == held->owner; });
   request = {.l_type = held->type,
              .l_whence = SEEK_SET,
              .l_start = held->first,
              .l_len = held->last == INT64_MAX ? 0 : held->last - held->first + 1,
-             .l_pid = held->owner == nullptr ? this_process().id : -1};
+             .l_pid = holder != nullptr ? holder->id : -1};
   return 0;
 }
 
@@ -232,7 +234,7 @@ long StoredFile::set_lock_on_disk(RangeLocks& locks, const RangeLocks::Range& ra
 long StoredFile::set_lock(RangeLocks& locks, const RangeLocks::Range& range, bool wait) {
   ++descriptor_count;
   long result = node_.is_on_disk() ? set_lock_on_disk(locks, range, wait) : locks.set(range, wait);
-  if (descriptor_count == 1 && range.owner == nullptr) {
+  if (descriptor_count == 1 && range.owner == running_process) {
     on_close();
     result = -EBADF;
   }

@@ -45,6 +45,7 @@ class UnixSocket final : public Socket {
     state_ = other.state_ = kConnected;
     peer_ = other.own_;
     other.peer_ = own_;
+    peers_process_ = other.peers_process_ = this_process().id;
     apply_shutdown();
   }
 
@@ -60,6 +61,9 @@ class UnixSocket final : public Socket {
   size_t unread_bytes() const override { return end_.unread_bytes(); }
   bool renews_write_timeout() const override { return true; }  // as on Linux, and unlike TCP
 
+  bool passes_files() const override { return true; }
+  long serve_fcntl(int command, long argument) override;
+
   long bind(const SocketAddress& address) override;
   long connect(int, const SocketAddress& address) override;
   bool listening() const override { return state_ == kListening; }
@@ -71,6 +75,7 @@ class UnixSocket final : public Socket {
     if (connected() || !is_named(own_)) return -EINVAL;
     remark_at_start("The server listens on a Unix socket, which no other program can reach.");
     state_ = kListening;
+    peers_process_ = this_process().id;
     return 0;
   }
 
@@ -120,6 +125,7 @@ class UnixSocket final : public Socket {
   bool writing_is_shut_ = false;
   SocketAddress own_ = unnamed();
   SocketAddress peer_;
+  pid_t peers_process_ = 0;  // of a listener, its own
   uint32_t inode_number_ = 0;
   Node* node_ = nullptr;  // if it is bound to a path
   List<UnixSocket, &UnixSocket::link> queue_;
@@ -196,12 +202,37 @@ long UnixSocket::connect(int, const SocketAddress& address) {
   auto* accepted = new UnixSocket;
   accepted->own_ = listener->own_;
   join(*accepted);
+  peers_process_ = listener->peers_process_;
   notify(EPOLLOUT);
   listener->queue_.push_back(*accepted);
   ++listener->queued_;
   ++gauge(Limit::kUnixAcceptQueue).used;
-  listener->notify(EPOLLIN);
+  listener->end_.tell(EPOLLIN, POLL_IN);
   return 0;
+}
+
+long UnixSocket::serve_fcntl(int command, long argument) {
+  const int id = static_cast<int>(argument);
+  switch (command) {
+    case F_SETOWN: {
+      const auto is_meant = [&](const Process& each) {
+        return id > 0 ? each.has_had_id(id) : each.group == -long{id};
+      };
+      if (id != 0 && find_process_if(is_meant) == nullptr) return -ESRCH;
+      end_.signalled_id = id;
+      return 0;
+    }
+    case F_GETOWN_EX:  // which is how libc asks
+      *reinterpret_cast<f_owner_ex*>(argument) = {
+          end_.signalled_id < 0 ? F_OWNER_PGRP : F_OWNER_PID, std::abs(end_.signalled_id)};
+      return 0;
+    case F_SETFL:
+      if (long failure = Socket::serve_fcntl(command, argument & ~O_ASYNC)) return failure;
+      status_flags = (status_flags & ~O_ASYNC) | (argument & O_ASYNC);
+      return 0;
+    default:
+      return Socket::serve_fcntl(command, argument);
+  }
 }
 
 long UnixSocket::set_option(int level, int name, Bytes) {
@@ -222,7 +253,7 @@ long UnixSocket::get_option(int level, int name, OptionRoom room) {
     case SO_RCVBUF:
       return room.give<int>(PipeEnd::kMaxUnreadBytes);
     case SO_PEERCRED:
-      return room.give(ucred{this_process().id, own_user(), own_group()});
+      return room.give(ucred{peers_process_, own_user(), own_group()});
     default:
       return Socket::get_option(level, name, room);
   }

@@ -18,10 +18,12 @@ struct Alarm final : Timer, heap::Allocated {
     if (details.si_signo == 0 || (thread_id != 0 && thread == nullptr)) return;
     bool counts = details.si_code == SI_TIMER;
     if (counts) details.si_overrun = std::min<uint64_t>(expirations - 1, INT_MAX / 2);
+    const ActingAs owner(*process);
     const siginfo_t* sent = send_signal(details, thread);
     if (counts) overrun = sent->si_overrun;
   }
 
+  Process* process = running_process;
   clockid_t clock = CLOCK_MONOTONIC;
   siginfo_t details{};  // no signal is sent if its number is 0
   int thread_id = 0;    // 0 for the process
@@ -31,6 +33,7 @@ struct Alarm final : Timer, heap::Allocated {
 struct Alarms {
   std::array<Alarm, ITIMER_PROF + 1> interval_timers;
   std::span<Alarm*> created;  // by their numbers; empty until the first
+  int created_ceiling = 0;    // none from here up has been
 };
 
 namespace {
@@ -54,6 +57,12 @@ Alarm* find_created(int id) {
 }
 
 }  // namespace
+
+void delete_alarms() {
+  if (this_process().alarms == nullptr) return;
+  for (Alarm& alarm : alarms().interval_timers) (void)alarm.set(alarm.clock, false, {}, nullptr);
+  for (int id = 0; id < alarms().created_ceiling; ++id) sys_timer_delete(id);
+}
 
 long sys_alarm(unsigned seconds) {
   itimerval setting{.it_value = {.tv_sec = seconds}};
@@ -94,11 +103,15 @@ long sys_timer_create(clockid_t clock, const sigevent* event, int* id) {
   bool silent = event->sigev_notify == SIGEV_NONE;
   int thread_id = event->sigev_notify == SIGEV_THREAD_ID ? event->_sigev_un._tid : 0;
   if (!silent && (event->sigev_signo < 1 || event->sigev_signo > kLastSignal)) return -EINVAL;
-  if (event->sigev_notify == SIGEV_THREAD_ID && find_thread(thread_id) == nullptr) return -EINVAL;
+  if (event->sigev_notify == SIGEV_THREAD_ID) {
+    const Thread* thread = find_thread(thread_id);
+    if (thread == nullptr || thread->process != running_process) return -EINVAL;
+  }
   touch_for_writing(*id);
 
   Alarm& alarm = *(*slot = new Alarm);
   ++gauge(Limit::kTimers).used;
+  alarms().created_ceiling = std::max(alarms().created_ceiling, number + 1);
   alarm.clock = clock;
   alarm.thread_id = thread_id;
   alarm.details = {.si_signo = silent ? 0 : event->sigev_signo, .si_code = SI_TIMER};

@@ -8,6 +8,9 @@
 
 namespace abreast::guest {
 
+// For a process that ends.
+void delete_alarms();
+
 long sys_alarm(unsigned seconds);
 long sys_setitimer(int which, const itimerval* setting, itimerval* previous);
 long sys_getitimer(int which, itimerval* setting);

@@ -70,13 +70,16 @@ bool restarts_calls(int signal) {
   return is_ignored(signal) || (action_for(signal).flags & SA_RESTART) != 0;
 }
 
+[[noreturn]] void end_by(int signal) {
+  end_process_by_signal(signal);
+  end_server_by_signal(signal);
+  die_of_signal(signal);
+}
+
 void deliver(const siginfo_t& details, Frame* frame) {
   int signal = details.si_signo;
   if (is_ignored(signal)) return;
-  if (action_for(signal).is_default()) {
-    end_server_by_signal(signal);
-    die_of_signal(signal);
-  }
+  if (action_for(signal).is_default()) end_by(signal);
 
   ThreadSignals& signals = running_thread->signals;
   Delivery delivery{action_for(signal), details, frame,
@@ -95,11 +98,8 @@ void deliver(const siginfo_t& details, Frame* frame) {
 }
 
 void handle_fault(Frame& frame) {
-  if (is_fatal(frame.signal)) {
-    const int signal = frame.signal == SIGKILL ? SIGSEGV : frame.signal;  // no stack for a handler
-    end_server_by_signal(signal);
-    die_of_signal(signal);
-  }
+  // SIGKILL says that there is no stack for a handler.
+  if (is_fatal(frame.signal)) end_by(frame.signal == SIGKILL ? SIGSEGV : frame.signal);
   siginfo_t details{.si_signo = frame.signal, .si_code = frame.code};
   details.si_addr = frame.address;
   const auto page = reinterpret_cast<uintptr_t>(frame.address) / kPageBytes * kPageBytes;
@@ -123,6 +123,7 @@ int next_signal() {
     signals.blocked = std::exchange(signals.blocked_after_call, {}).value_or(signals.blocked);
   }
   uint64_t due = signals.due();
+  if ((due & bit_of_signal(SIGKILL)) != 0) end_by(SIGKILL);
   signals.need_attention = due != 0;
   return due == 0 ? 0 : std::countr_zero(due) + 1;
 }

@@ -4,6 +4,7 @@
 #include "guest/core/process.h"
 #include "guest/core/protection.h"
 #include "guest/core/refusals.h"
+#include "guest/core/slots.h"
 #include "guest/core/window.h"
 #include "guest/threads/inner_waits.h"
 #include "guest/threads/interest.h"
@@ -31,24 +32,49 @@ siginfo_t from_server(int signal, int code) {
   return details;
 }
 
-long send_checked(pid_t process, std::optional<pid_t> thread_id, int signal, siginfo_t details) {
-  if (process != 0 && !this_process().has_had_id(std::abs(long{process}))) {
-    return refuse("kill", "a guest can signal only itself", EPERM);
-  }
-  if (signal < 0 || signal > kLastSignal) return -EINVAL;
+bool is_signal(int signal) { return signal >= 0 && signal <= kLastSignal; }
+
+// To one of the process's threads, or with null to any.
+long send_checked(Process& process, Thread* thread, const siginfo_t& details) {
+  const int signal = details.si_signo;
+  if (!is_signal(signal)) return -EINVAL;
+  if (signal == 0 || process.state != Process::State::kAlive) return 0;
+  const ActingAs receiver(process);
   bool stops = signal == SIGSTOP || signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU;
   if (stops && action_for(signal).is_default()) {
     return refuse("kill", "a guest that stopped itself could never be continued", EPERM);
   }
-  Thread* thread = thread_id ? find_thread(*thread_id) : nullptr;
-  if (thread_id && thread == nullptr) return -ESRCH;
+  return send_signal(details, thread) != nullptr ? 0 : -EAGAIN;
+}
+
+// With one process, any other ID must be meant for a process of the machine's.
+long refuse_stranger(pid_t id) {
+  if (slots::are_several() && id != kManagersId) return -ESRCH;
+  return refuse("kill", "a guest can signal only itself", EPERM);
+}
+
+long send_to_thread(std::optional<pid_t> process_id, pid_t thread_id, const siginfo_t& details) {
+  const Process* process = process_id ? find_process(*process_id) : nullptr;
+  if (process_id && process == nullptr) return refuse_stranger(*process_id);
+  if (!is_signal(details.si_signo)) return -EINVAL;
+  Thread* thread = find_thread(thread_id);
+  if (thread == nullptr || (process != nullptr && thread->process != process)) return -ESRCH;
+  return send_checked(*thread->process, thread, details);
+}
+
+siginfo_t with_number(siginfo_t details, int signal) {
   details.si_signo = signal;
-  return signal == 0 || send_signal(details, thread) != nullptr ? 0 : -EAGAIN;
+  return details;
 }
 
 }  // namespace
 
 void start_signals() { this_process().signal_actions = window::make_for_runtime<SignalActions>(); }
+
+void copy_signal_actions_to(SignalActions*& copy) {
+  if (copy == nullptr) copy = window::make_for_runtime<SignalActions>();
+  *copy = *this_process().signal_actions;
+}
 
 SignalAction& action_for(int signal) { return this_process().signal_actions->by_number[signal]; }
 
@@ -58,8 +84,10 @@ bool is_ignored(int signal) {
 }
 
 const siginfo_t* send_signal(const siginfo_t& details, Thread* thread) {
+  const ActingAs receiver(thread != nullptr ? *thread->process : this_process());
   auto accepts = [&](const Thread& candidate) {
-    return (candidate.signals.blocked & bit_of_signal(details.si_signo)) == 0;
+    return !candidate.is_doomed &&
+           (candidate.signals.blocked & bit_of_signal(details.si_signo)) == 0;
   };
   const bool for_process = thread == nullptr;
   if (for_process) thread = this_process().threads->all.find(accepts);
@@ -77,6 +105,33 @@ const siginfo_t* send_signal(const siginfo_t& details, Thread* thread) {
     if (on_blocked_signal != nullptr) on_blocked_signal();
   }
   return queued;
+}
+
+const siginfo_t* send_signal(const siginfo_t& details, Process& process) {
+  if (process.state != Process::State::kAlive) return &details;
+  const ActingAs receiver(process);
+  return send_signal(details, nullptr);
+}
+
+long send_signal_by_id(const siginfo_t& details, pid_t id) {
+  if (id > 0) {
+    Process* process = find_process(id);
+    return process != nullptr ? send_checked(*process, nullptr, details) : -ESRCH;
+  }
+  const Process& sender = this_process();
+  const long group = id == 0 ? sender.group : -long{id};
+  // The first process may take itself for a leader, as a service manager would have made it.
+  const Process* leader = find_process(group);
+  const bool is_first = leader != nullptr && leader->slot == 0;
+  long result = -ESRCH;
+  for_each_process([&](Process& each) {
+    const bool is_meant =
+        id == -1 ? &each != &sender : each.group == (is_first ? leader->group : group);
+    if (!is_meant) return;
+    const long own = send_checked(each, nullptr, details);
+    if (result != 0) result = own;
+  });
+  return result;
 }
 
 void raise_signal(int signal) { send_signal(from_server(signal, SI_USER), running_thread); }
@@ -189,21 +244,26 @@ long sys_pause() {
 }
 
 long sys_kill(pid_t process, int signal) {
-  return send_checked(process, std::nullopt, signal, from_server(signal, SI_USER));
+  const long result = send_signal_by_id(from_server(signal, SI_USER), process);
+  return result == -ESRCH ? refuse_stranger(process) : result;
 }
 
-long sys_tkill(pid_t thread, int signal) { return sys_tgkill(this_process().id, thread, signal); }
+long sys_tkill(pid_t thread, int signal) {
+  return send_to_thread(std::nullopt, thread, from_server(signal, SI_TKILL));
+}
 
 long sys_tgkill(pid_t process, pid_t thread, int signal) {
-  return send_checked(process, thread, signal, from_server(signal, SI_TKILL));
+  return send_to_thread(process, thread, from_server(signal, SI_TKILL));
 }
 
 long sys_rt_sigqueueinfo(pid_t process, int signal, const siginfo_t* details) {
-  return send_checked(process, std::nullopt, signal, *details);
+  Process* receiver = find_process(process);
+  if (receiver == nullptr) return refuse_stranger(process);
+  return send_checked(*receiver, nullptr, with_number(*details, signal));
 }
 
 long sys_rt_tgsigqueueinfo(pid_t process, pid_t thread, int signal, const siginfo_t* details) {
-  return send_checked(process, thread, signal, *details);
+  return send_to_thread(process, thread, with_number(*details, signal));
 }
 
 }  // namespace abreast::guest

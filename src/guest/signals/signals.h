@@ -21,18 +21,25 @@ struct SignalAction {
 };
 
 void start_signals();
+// For a fork. A free entry of the table may have the part already.
+void copy_signal_actions_to(SignalActions*& copy);
 
 SignalAction& action_for(int signal);
 bool is_ignored(int signal);
 
-// To one thread, or with null to any that will take it. Returns what SignalQueue::add() does.
+// To one thread of any process, or with null to any of this process's that will take it. Returns
+// what SignalQueue::add() does.
 const siginfo_t* send_signal(const siginfo_t& details, Thread* thread);
+// The same for another process, which may have ended.
+const siginfo_t* send_signal(const siginfo_t& details, Process& process);
+// As kill() names them: one process, a group, or all others. Gives -ESRCH if there is none.
+[[nodiscard]] long send_signal_by_id(const siginfo_t& details, pid_t id);
 // To the running thread.
 void raise_signal(int signal);
 
 // Among those for the thread and those for the whole process.
 std::optional<siginfo_t> take_signal(uint64_t wanted);
-// Called when a signal has been queued that nobody will handle.
+// Called when a signal has been queued for this_process() that nobody will handle.
 inline void (*on_blocked_signal)() = nullptr;
 
 void set_blocked_signals(uint64_t mask);

@@ -99,7 +99,7 @@ void on_tick(int signal, siginfo_t* details, void* context) {
   Machine::Watchdog& state = machine().watchdog;
   if (details->si_code != SI_TIMER) return drop_stray_signal(signal, details, context);
   // A parked guest uses processor time too, and patience_ticks() would touch its image.
-  if (machine().parked) return;
+  if (machine().parked || machine().is_asleep) return;
   state.ticks = state.ticks + 1;
   // No logged batch was preempted, so only a replay that has gone astray needs to be.
   constexpr uint32_t kSlowestReplay = 100;  // times the logged run's time
@@ -118,7 +118,7 @@ bool a_core_is_stopped() {
   return stopped.si_pid != 0;
 }
 
-// The guest stops with any of its cores, as a process does with any of its threads. Otherwise it
+// The guest stops with any of its cores or vessels, as a process does with any of its threads. Otherwise it
 // would seem well until a thread was lent to that core for good. It also ends with any, and in the
 // same way. A stray signal may have taken the place of the kernel's.
 void on_child(int signal, siginfo_t* details, void* context) {
@@ -165,9 +165,9 @@ void on_fault(int signal, siginfo_t* details, void* context) {
   const bool of_data = (signal == SIGSEGV || signal == SIGBUS) &&
                        reinterpret_cast<greg_t>(details->si_addr) != registers[REG_RIP];
   if (machine().in_runtime && machine().core == 0 && of_data && abandon_call(registers)) return;
-  if (machine().in_runtime || (is_fatal(signal) && !outlasts_server())) die_of_signal(signal);
+  if (machine().in_runtime || (is_fatal(signal) && !outlasts_process())) die_of_signal(signal);
   // Linux too kills a process whose handler has no stack.
-  if (outlasts_server() && leaves_handler_no_stack(signal, *details, registers)) signal = SIGKILL;
+  if (outlasts_process() && leaves_handler_no_stack(signal, *details, registers)) signal = SIGKILL;
   divert(context, {.cause = Frame::Cause::kFault,
                    .signal = signal,
                    .code = details->si_code,
@@ -199,7 +199,7 @@ Frame* serve_store(Frame& frame) {
     frame.cause = Frame::Cause::kNone;
     return leave_frame(frame, 0);
   }
-  if (is_fatal(frame.signal) && !outlasts_server()) die_of_signal(frame.signal);
+  if (is_fatal(frame.signal) && !outlasts_process()) die_of_signal(frame.signal);
   frame.cause = Frame::Cause::kFault;
   return frame.push_below(stack_for_handler(frame.signal, frame.registers[REG_RSP]));
 }

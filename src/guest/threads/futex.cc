@@ -4,11 +4,18 @@
 #include <optional>
 
 #include "guest/core/refusals.h"
+#include "guest/core/window.h"
 #include "guest/threads/interest.h"
 #include "guest/threads/mutex_waits.h"
 
 namespace abreast::guest {
 namespace {
+
+// Processes have different words at one address, and share others.
+const uint32_t* key_of(const uint32_t* word) {
+  return reinterpret_cast<const uint32_t*>(
+      window::lasting_address(reinterpret_cast<uintptr_t>(word)));
+}
 
 long wait(const uint32_t* word, int operation, uint32_t expected, const timespec* timeout,
           uint32_t bits) {
@@ -26,9 +33,9 @@ long wait(const uint32_t* word, int operation, uint32_t expected, const timespec
     return -ETIMEDOUT;
   }
   std::optional<MutexWait> mutex_wait;
-  if (timeout == nullptr) mutex_wait.emplace(word, expected);
+  if (timeout == nullptr) mutex_wait.emplace(key_of(word), expected);
   Interest interest;
-  interest.start(word, bits);
+  interest.start(key_of(word), bits);
   // Another core may have changed it, and found nobody to wake.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (*word != expected) return -EAGAIN;
@@ -56,7 +63,7 @@ void release_if_held(const Thread& thread, const robust_list* entry) {
 }  // namespace
 
 long wake_futex(const uint32_t* word, int most, uint32_t bits) {
-  return bits == 0 ? -EINVAL : wake_interested(word, bits, std::max(most, 1));
+  return bits == 0 ? -EINVAL : wake_interested(key_of(word), bits, std::max(most, 1));
 }
 
 void release_robust_mutexes(const Thread& thread) {
@@ -85,8 +92,8 @@ long sys_futex(const uint32_t* word, int operation, uint32_t value, uintptr_t ti
       if (*word != other_value) return -EAGAIN;
       [[fallthrough]];
     case FUTEX_REQUEUE: {
-      size_t woken = wake_interested(word, FUTEX_BITSET_MATCH_ANY, value);
-      return woken + move_interests(word, other_word, static_cast<uint32_t>(timeout_or_count));
+      size_t woken = wake_interested(key_of(word), FUTEX_BITSET_MATCH_ANY, value);
+      return woken + move_interests(key_of(word), key_of(other_word), static_cast<uint32_t>(timeout_or_count));
     }
     default:
       return refuse("futex", "only waiting, waking and requeueing are supported", ENOSYS);

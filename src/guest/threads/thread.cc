@@ -1,13 +1,14 @@
 #include "guest/threads/thread.h"
 
 #include <asm/prctl.h>
-#include <sched.h>
+#include <sys/wait.h>
 
 #include "guest/core/gauges.h"
 #include "guest/core/immortal.h"
 #include "guest/core/kernel.h"
 #include "guest/core/refusals.h"
 #include "guest/core/resource_limits.h"
+#include "guest/core/setbacks.h"
 #include "guest/core/window.h"
 #include "guest/threads/bad_pointers.h"
 #include "guest/threads/futex.h"
@@ -19,23 +20,29 @@
 namespace abreast::guest {
 namespace {
 
-constexpr uint64_t kThreadFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD;
-
 Immortal<List<Thread, &Thread::all_link>> threads;
 int last_id = kFirstProcessId - 1;
 bool ids_have_wrapped = false;
 
-Thread& add_thread(uintptr_t call_stack) {
+bool is_id_in_use(int id) {
+  auto has_it = [&](const Process& each) {
+    return each.has_had_id(id) || each.group == id || each.session == id;
+  };
+  return find_process_if(has_it) != nullptr || (ids_have_wrapped && find_thread(id) != nullptr);
+}
+
+Thread& add_blank_thread(Process& process, uintptr_t call_stack) {
   do {
     ids_have_wrapped |= last_id == FUTEX_TID_MASK;
     last_id = last_id == FUTEX_TID_MASK ? kFirstProcessId + 1 : last_id + 1;
-  } while (ids_have_wrapped && find_thread(last_id) != nullptr);
+  } while ((ids_have_wrapped || last_id >= kFirstRevivedId) && is_id_in_use(last_id));
   auto* thread = new Thread;
   thread->id = last_id;
   thread->call_stack = call_stack;
   threads->push_back(*thread);
-  this_process().threads->all.push_back(*thread);
-  ++this_process().threads->count;
+  thread->process = &process;
+  process.threads->all.push_back(*thread);
+  ++process.threads->count;
   gauge(Limit::kThreads).used = ++thread_count;
   return *thread;
 }
@@ -49,6 +56,66 @@ uint32_t* where_libc_keeps_id(robust_list_head* list) {
   return id;
 }
 
+// Runs on the call stack.
+[[noreturn]] void end_own_thread() {
+  Thread& thread = *running_thread;
+  // This can't fail, so like Linux it ignores bad pointers.
+  unless_it_faults([&] { release_robust_mutexes(thread); });
+  if (thread.cleared_at_exit != nullptr) {
+    unless_it_faults([&] { *thread.cleared_at_exit = 0; });
+    wake_futex(thread.cleared_at_exit, 1);
+  }
+  ProcessThreads& own = *this_process().threads;
+  if (own.count == 1) take_process_apart();
+  --own.count;
+  gauge(Limit::kThreads).used = --thread_count;
+  end_running_thread();
+}
+
+void doom(Thread& thread) {
+  thread.is_doomed = thread.signals.need_attention = true;
+  thread.signals.pending.add({.si_signo = SIGKILL}, false);
+  wake_thread(thread, Woken::kBySignal);
+}
+
+// The newest process that the main one would leave at the head of a family.
+Process* find_daemon() {
+  Process* newest = nullptr;
+  for_each_process([&](Process& each) {
+    const bool is_head = each.parent == nullptr || each.parent == main_process;
+    if (&each != main_process && each.state == Process::State::kAlive && is_head &&
+        (newest == nullptr || each.first_id > newest->first_id)) {
+      newest = &each;
+    }
+  });
+  return newest;
+}
+
+// As a service manager has it, the others go with the main process, unless that has left them to
+// carry on.
+void end_process_unless_main(int wait_status) {
+  Process& own = this_process();
+  if (machine().has_called_libc) return;  // one of the runtime's own checks has failed
+  if (!running_thread->is_doomed) {
+    if (&own == main_process) {
+      const bool is_done = wait_status == 0 && server_phase != wire::ServerPhase::kEnding;
+      Process* daemon = is_done ? find_daemon() : nullptr;
+      if (daemon == nullptr) return;
+      main_process = daemon;
+    }
+    own.state = Process::State::kEnding;
+    own.wait_status = wait_status;
+    own.threads->all.visit_while([](Thread& thread) { return doom(thread), true; });
+  }
+  running_thread->retreat() = 0;  // whatever call it is in is given up
+  run_on_stack(running_thread->call_stack_top(), [] { end_own_thread(); });
+}
+
+bool is_crash(int signal) {
+  return signal == SIGSEGV || signal == SIGBUS || signal == SIGILL || signal == SIGFPE ||
+         signal == SIGABRT || signal == SIGTRAP;
+}
+
 }  // namespace
 
 Thread::~Thread() {
@@ -60,7 +127,7 @@ void Thread::fire(uint64_t) { wake_thread(*this, Woken::kByDeadline); }
 void start_threads() {
   this_process().threads = window::make_for_runtime<ProcessThreads>();
   this_process().pending_signals = window::make_for_runtime<SignalQueue>();
-  Thread& first = add_thread(window::borrow(kCallStackBytes));
+  Thread& first = add_blank_thread(this_process(), window::borrow(kCallStackBytes));
   running_thread = &first;
   size_t unused = 0;
   kernel(SYS_arch_prctl, ARCH_GET_FS, &first.local_storage);
@@ -75,27 +142,18 @@ Thread* find_thread(int id) {
   return threads->find([&](const Thread& thread) { return thread.id == id; });
 }
 
-long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent_id, int* child_id,
-               uintptr_t local_storage) {
-  if ((flags & kThreadFlags) != kThreadFlags || stack == 0) {
-    return refuse_process("fork");
-  }
-  // On several cores, a thread that execve is ending may come here before it is interrupted.
-  if (this_process().threads->survivor != nullptr) return -EAGAIN;
-  if (thread_count >= soft_limit(RLIMIT_NPROC)) return -EAGAIN;
-  if (!gauge(Limit::kThreads).has_room()) return refuse_at(Limit::kThreads, "clone", EAGAIN);
-  uintptr_t call_stack = window::borrow(kCallStackBytes);
-  if (call_stack == 0) return refuse_at(Limit::kAddresses, "clone", EAGAIN);
-  Thread& child = add_thread(call_stack);
+long borrow_call_stack(const char* call) {
+  if (running_thread->is_doomed || thread_count >= soft_limit(RLIMIT_NPROC)) return -EAGAIN;
+  if (!gauge(Limit::kThreads).has_room()) return refuse_at(Limit::kThreads, call, EAGAIN);
+  const uintptr_t call_stack = window::borrow(kCallStackBytes);
+  return call_stack != 0 ? static_cast<long>(call_stack) : refuse_at(Limit::kAddresses, call, EAGAIN);
+}
+
+Thread& add_thread(Process& process, uintptr_t call_stack, const Frame& caller, uintptr_t stack) {
+  Thread& child = add_blank_thread(process, call_stack);
   child.settings = running_thread->settings;
   child.signals.blocked = running_thread->signals.blocked;
-  child.local_storage = (flags & CLONE_SETTLS) != 0 ? local_storage : running_thread->local_storage;
-  // Linux ignores these two pointers if they are bad.
-  if ((flags & CLONE_PARENT_SETTID) != 0) unless_it_faults([&] { *parent_id = child.id; });
-  if ((flags & CLONE_CHILD_SETTID) != 0) unless_it_faults([&] { *child_id = child.id; });
-  if ((flags & CLONE_CHILD_CLEARTID) != 0) {
-    child.cleared_at_exit = reinterpret_cast<uint32_t*>(child_id);
-  }
+  child.local_storage = running_thread->local_storage;
 
   // It starts as if it had been interrupted just after the call.
   Frame* frame = caller.push_below(child.call_stack_top());
@@ -108,11 +166,39 @@ long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent
                   .resume_at = abreast_enter_with_frame};
   asm("fnstcw %0" : "=m"(child.stack->x87_control));
   if (abreast_has_gs_base) asm volatile("rdgsbase %0" : "=r"(child.stack->gs_base));
+  return child;
+}
+
+void end_process_by_exit(int status) { end_process_unless_main(W_EXITCODE(status, 0)); }
+
+void end_process_by_signal(int signal) {
+  // Or a checkpoint could copy this guest over a twin whose process is well.
+  if (is_crash(signal) && running_process != main_process) setbacks::note_failure();
+  end_process_unless_main(W_EXITCODE(0, signal));
+}
+
+bool outlasts_process() {
+  return outlasts_server() || (running_process != main_process && !machine().has_called_libc);
+}
+
+long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent_id, int* child_id,
+               uintptr_t local_storage) {
+  const long call_stack = borrow_call_stack("clone");
+  if (call_stack < 0) return call_stack;
+  Thread& child = add_thread(this_process(), call_stack, caller, stack);
+  if ((flags & CLONE_SETTLS) != 0) child.local_storage = local_storage;
+  // Linux ignores these two pointers if they are bad.
+  if ((flags & CLONE_PARENT_SETTID) != 0) unless_it_faults([&] { *parent_id = child.id; });
+  if ((flags & CLONE_CHILD_SETTID) != 0) unless_it_faults([&] { *child_id = child.id; });
+  if ((flags & CLONE_CHILD_CLEARTID) != 0) {
+    child.cleared_at_exit = reinterpret_cast<uint32_t*>(child_id);
+  }
   give_turn(child);
   return child.id;
 }
 
 long sys_exit_group(int status) {
+  end_process_by_exit(status & UINT8_MAX);
   end_server_by_exit(status & UINT8_MAX);
   flush_output();
   return kernel(SYS_exit_group, status);
@@ -120,17 +206,7 @@ long sys_exit_group(int status) {
 
 long sys_exit(int status) {
   if (this_process().threads->count == 1) return sys_exit_group(status);
-  Thread& thread = *running_thread;
-  // This call can't fail, so like Linux it ignores bad pointers.
-  unless_it_faults([&] { release_robust_mutexes(thread); });
-  if (thread.cleared_at_exit != nullptr) {
-    unless_it_faults([&] { *thread.cleared_at_exit = 0; });
-    wake_futex(thread.cleared_at_exit, 1);
-  }
-  ProcessThreads& own = *this_process().threads;
-  if (--own.count == 1 && own.survivor != nullptr) wake_interested(&own.survivor, UINT32_MAX);
-  gauge(Limit::kThreads).used = --thread_count;
-  end_running_thread();
+  end_own_thread();
 }
 
 long sys_set_tid_address(uint32_t* address) {

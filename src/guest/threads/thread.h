@@ -2,6 +2,7 @@
 #pragma once
 
 #include <linux/futex.h>
+#include <sched.h>
 
 #include <array>
 
@@ -19,6 +20,8 @@ namespace abreast::guest {
 inline constexpr size_t kCallStackBytes = 64 << 10;   // the deepest call, rename, takes 50 KiB
 inline constexpr int kGlancesBetweenPolls = 1 << 16;  // see spend()
 inline constexpr long kUsualTimerSlackNs = 50'000;
+inline constexpr uint64_t kThreadFlags =
+    CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD;
 
 enum class Woken : uint8_t { kByEvent, kByDeadline, kBySignal };
 
@@ -61,6 +64,7 @@ struct Thread final : Timer, heap::Allocated {
   bool is_on_call_stack(uintptr_t address) const { return address - call_stack < kCallStackBytes; }
 
   ListLink turn_link;  // in one of the queues of turns.cc, unless it runs or waits
+  Process* process = running_process;
   SuspendedStack* stack = nullptr;
   // The runtime works here, since the server may be on a coroutine's tiny stack. Like a kernel's
   // stack, it is empty whenever the server's own code runs.
@@ -89,6 +93,7 @@ struct Thread final : Timer, heap::Allocated {
 
   ListLink all_link;
   ListLink process_link;
+  bool is_doomed = false;  // it ends as it leaves its call, which a pending SIGKILL cuts short
   int id = 0;
   uint32_t* cleared_at_exit = nullptr;
   robust_list_head* robust_list = nullptr;
@@ -116,6 +121,22 @@ void start_threads();
 List<Thread, &Thread::all_link>& all_threads();
 Thread* find_thread(int id);
 
+// Fails as clone() does if there is no room for another thread. Otherwise gives its call stack,
+// which is for add_thread().
+[[nodiscard]] long borrow_call_stack(const char* call);
+// One that goes on from the caller's call, with that stack and the result 0. It has no turn yet.
+Thread& add_thread(Process& process, uintptr_t call_stack, const Frame& caller, uintptr_t stack);
+
+// Call these where the running thread's process would end. They return only if that is the end of
+// the whole server: see main_process. Any stack will do.
+void end_process_by_exit(int status);
+void end_process_by_signal(int signal);
+// Whether the guest goes on however the running thread's process ends. Any core may ask.
+bool outlasts_process();
+// The last thread of a process calls this, on its call stack. It returns in another's vessel.
+inline void (*take_process_apart)() = nullptr;
+
+// For one that has all of kThreadFlags, and a stack.
 long sys_clone(const Frame& caller, uint64_t flags, uintptr_t stack, int* parent_id, int* child_id,
                uintptr_t local_storage);
 long sys_exit_group(int status);

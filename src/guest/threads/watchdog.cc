@@ -16,14 +16,23 @@ void set_timer(int timer, int64_t first_ns, int64_t interval_ns) {
 }  // namespace
 
 void create() {
-  create_own_timer(CLOCK_THREAD_CPUTIME_ID, kSignal, machine().watchdog.batch_timer);
+  create_own_timer(CLOCK_THREAD_CPUTIME_ID, kSignal, machine().batch_timer);
   // A timer of processor time is only as fine as the kernel's tick.
-  create_own_timer(CLOCK_MONOTONIC, kSignal, machine().watchdog.turn_timer);
+  create_own_timer(CLOCK_MONOTONIC, kSignal, machine().turn_timer);
 }
 
 void wind_up() {
-  machine().watchdog.wound_at_ns = now_ns();
-  set_timer(machine().watchdog.batch_timer, 2 * kTickNs, kTickNs);
+  machine().wound_at_ns = now_ns();
+  set_timer(machine().batch_timer, 2 * kTickNs, kTickNs);
+}
+
+void before_sleep() {
+  if (machine().watchdog.has_short_turns) set_timer(machine().turn_timer, 0, 0);
+}
+
+void after_waking() {
+  wind_up_if_due();
+  if (machine().watchdog.has_short_turns) begin_short_turn();
 }
 
 bool short_turn_is_due() {
@@ -32,12 +41,14 @@ bool short_turn_is_due() {
 }
 
 void begin_short_turn() {
-  set_timer(machine().watchdog.turn_timer, kShortTurnNs, kShortTurnNs);
+  set_timer(machine().turn_timer, kShortTurnNs, kShortTurnNs);
   machine().watchdog.wants_turn = false;
+  machine().watchdog.has_short_turns = true;
 }
 
 void end_short_turns() {
-  set_timer(machine().watchdog.turn_timer, 0, 0);
+  set_timer(machine().turn_timer, 0, 0);
+  machine().watchdog.has_short_turns = false;
   machine().watchdog.turns_ended_at_ns = real_time_ns();
 }
 

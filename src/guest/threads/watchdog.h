@@ -17,11 +17,18 @@ inline constexpr int64_t kTickNs = 10 * kMillisecond;
 
 void create();
 void wind_up();
+// Each vessel has timers of its own, which must run only while it holds the baton.
+void before_sleep();
+void after_waking();
+
+// A restore can take the clock back.
+inline void wind_up_if_due() {
+  if (static_cast<uint64_t>(now_ns() - machine().wound_at_ns) >= kTickNs) wind_up();
+}
 
 inline void begin_batch() {
   Machine::Watchdog& state = machine().watchdog;
-  // A restore can take the clock back.
-  if (static_cast<uint64_t>(now_ns() - state.wound_at_ns) >= kTickNs) wind_up();
+  wind_up_if_due();
   if (cores::are_several()) machine().progressed_at_ticks = ticks();
   state.ticks = 0;
   state.wants_turn = false;
