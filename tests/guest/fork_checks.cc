@@ -5,6 +5,7 @@
 #include <pthread.h>
 #include <sched.h>
 #include <semaphore.h>
+#include <spawn.h>
 #include <sys/epoll.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
@@ -315,6 +316,31 @@ void check_vfork() {
   }
   ABREAST_CHECK(shared == child && close(fd) == 0 && signal(SIGUSR1, SIG_DFL) == SIG_DFL);
   ABREAST_CHECK(status_of(child) == 0);
+}
+
+void check_programs() {
+  pid_t child = 0;
+  std::array<char*, 1> none{};
+  ABREAST_CHECK(posix_spawn(&child, "/no/such", nullptr, nullptr, none.data(), environ) == ENOENT);
+  ABREAST_CHECK(chdir("/") == 0 && system("exit 5") == W_EXITCODE(5, 0));
+  FILE* output = popen("for word in b c a; do echo $word; done | sort | tr -d '\\n'", "r");
+  std::array<char, 8> text{};
+  ABREAST_CHECK(fread(text.data(), 1, 7, output) == 3 && text.data() == std::string("abc"));
+  ABREAST_CHECK(pclose(output) == 0);
+  // That one is not position-independent, and forks in its turn.
+  ABREAST_CHECK(system("/usr/bin/python3 -S -c 'import os; exit(os.wait()[1] >> 8 if os.fork() else 6)'") ==
+                W_EXITCODE(6, 0));
+
+  // What it shared goes, and it can no longer be moved to another group.
+  const int id = shmget(IPC_PRIVATE, 1, 0600);
+  std::array<int, 2> ends{};
+  ABREAST_CHECK(pipe2(ends.data(), O_CLOEXEC) == 0);
+  child = start([&] { shmat(id, nullptr, 0), execl("/bin/sleep", "sleep", "9", nullptr); });
+  ABREAST_CHECK(close(ends[1]) == 0 && read(ends[0], text.data(), 1) == 0 && usleep(100'000) == 0);
+  shmid_ds status{};
+  ABREAST_CHECK(shmctl(id, IPC_STAT, &status) == 0 && shmctl(id, IPC_RMID, nullptr) == 0);
+  ABREAST_CHECK(status.shm_nattch == 0 && fails(setpgid(child, 0), EACCES));
+  ABREAST_CHECK(kill(child, SIGTERM) == 0 && status_of(child) == SIGTERM);
 }
 
 void check_descriptors() {
@@ -674,6 +700,7 @@ int main(int count, char** arguments) {
                      {"orphans", check_orphans},
                      {"threads", check_threads},
                      {"vfork", check_vfork},
+                     {"programs", check_programs},
                      {"descriptors", check_descriptors},
                      {"shared_memory", check_shared_memory},
                      {"private_futexes", check_private_futexes},

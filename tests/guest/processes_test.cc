@@ -30,7 +30,7 @@ TEST_P(ProcessChecks, PassAsTheyDoOnLinux) {
 INSTANTIATE_TEST_SUITE_P(Every, ProcessChecks,
                          testing::Values("copies", "leftovers", "scavenging", "settings", "waits",
                                          "crashes", "signals", "groups", "orphans", "threads",
-                                         "vfork", "descriptors", "shared_memory", "private_futexes",
+                                         "vfork", "programs", "descriptors", "shared_memory", "private_futexes",
                                          "system_v", "mapped_files", "locks", "passed_files",
                                          "socket_signals"),
                          [](const auto& check) { return check.param; });

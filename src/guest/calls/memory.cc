@@ -8,6 +8,7 @@
 #include "guest/core/cores.h"
 #include "guest/core/gauges.h"
 #include "guest/core/image.h"
+#include "guest/core/low_window.h"
 #include "guest/core/machine.h"
 #include "guest/core/memory_use.h"
 #include "guest/core/process.h"
@@ -246,7 +247,8 @@ bool can_be_shared(Node& file) {
 }  // namespace
 
 size_t privately_mapped_bytes() {
-  return slots::are_several() ? window::taken_bytes() - unused_break_bytes() : mapped_bytes;
+  if (!slots::are_several()) return mapped_bytes;
+  return window::taken_bytes() - unused_break_bytes() + space().executed.low_bytes();
 }
 
 void release_address_space() {
@@ -254,6 +256,7 @@ void release_address_space() {
   mapped_bytes += unused_break_bytes();
   // That needs no more protected ranges than there are.
   or_die(sys_munmap(window::kServerAddress, slots::private_bytes), "free a process's memory");
+  or_die(low_window::give_back(), "free a process's memory");
   window::forget_free_stretches();
 }
 
@@ -484,6 +487,7 @@ long sys_brk(uintptr_t address) {
 }
 
 long empty_address_space() {
+  shared_memory::unmap(slots::kSharedAddress, slots::kSharedBytes);
   sys_brk(space().break_start);
   if (long failure = set_protection(space().break_start, kMaxBreakBytes, kReadWrite))
     return failure;

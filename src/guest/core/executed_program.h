@@ -12,6 +12,7 @@ struct Libc;
 
 struct ExecutedProgram {
   bool exists() const { return !arguments.empty(); }
+  size_t low_bytes() const { return low_end - low_begin; }
 
   const Libc* libc = nullptr;  // see calls/routes.h. A static program has none
   uintptr_t stack_begin = 0;   // the lowest address of its first stack

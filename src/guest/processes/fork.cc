@@ -76,6 +76,7 @@ void copy_address_space_to(AddressSpace& copy) {
   copy.backed = own.backed;
   copy.uncommitted = own.uncommitted;
   copy.sparse = own.sparse;
+  copy.executed = own.executed;
   gauge(Limit::kMemory).used += privately_mapped_bytes();
   copy_protections_to(copy, /*with_window=*/true);
   copy_file_mappings_to(copy);
@@ -173,13 +174,12 @@ void leave_borrowed_space() {
     {
       const SoleCall sole;
       fresh.is_in_use = true;
+      fresh.executed = this_address_space().executed;
+      gauge(Limit::kMemory).used += fresh.executed.low_bytes();
       copy_protections_to(fresh, /*with_window=*/false);
       copy_static_regions_to(fresh);
     }
     own.space = &fresh;
-    running_thread->local_storage = vessels::first_local_storage();
-    running_thread->cleared_at_exit = nullptr;
-    running_thread->robust_list = nullptr;
     vessels::continue_in(fresh, running_thread->local_storage);
     start_file_mappings();
     reserve_break();

@@ -18,8 +18,8 @@ struct CloneRequest {
 [[nodiscard]] long start_process(const Frame& caller, const CloneRequest& request);
 
 // For a process that is about to execute a program. If it has borrowed its parent's memory, it
-// goes on in empty memory of its own, so the caller must be on its call stack. Then the parent goes
-// on too.
+// goes on in a slot of its own, with only the static regions. So its thread must be on its call
+// stack, and have no pointer into the rest. Then the parent goes on too.
 void leave_borrowed_space();
 // Ends the parent's wait in vfork(), if it is in one.
 void release_lender(Process& child);

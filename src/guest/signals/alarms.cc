@@ -61,6 +61,11 @@ Alarm* find_created(int id) {
 void delete_alarms() {
   if (this_process().alarms == nullptr) return;
   for (Alarm& alarm : alarms().interval_timers) (void)alarm.set(alarm.clock, false, {}, nullptr);
+  delete_created_alarms();
+}
+
+void delete_created_alarms() {
+  if (this_process().alarms == nullptr) return;
   for (int id = 0; id < alarms().created_ceiling; ++id) sys_timer_delete(id);
 }
 

@@ -10,6 +10,8 @@ namespace abreast::guest {
 
 // For a process that ends.
 void delete_alarms();
+// Only those of timer_create().
+void delete_created_alarms();
 
 long sys_alarm(unsigned seconds);
 long sys_setitimer(int which, const itimerval* setting, itimerval* previous);

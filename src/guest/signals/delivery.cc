@@ -70,12 +70,6 @@ bool restarts_calls(int signal) {
   return is_ignored(signal) || (action_for(signal).flags & SA_RESTART) != 0;
 }
 
-[[noreturn]] void end_by(int signal) {
-  end_process_by_signal(signal);
-  end_server_by_signal(signal);
-  die_of_signal(signal);
-}
-
 void deliver(const siginfo_t& details, Frame* frame) {
   int signal = details.si_signo;
   if (is_ignored(signal)) return;
@@ -190,6 +184,12 @@ uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer) {
 bool is_fatal(int fault) {
   return !action_for(fault).has_handler() ||
          (interrupted_thread().signals.blocked & bit_of_signal(fault)) != 0;
+}
+
+void end_by(int signal) {
+  end_process_by_signal(signal);
+  end_server_by_signal(signal);
+  die_of_signal(signal);
 }
 
 void die_of_signal(int signal) {

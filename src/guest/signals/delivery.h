@@ -66,7 +66,9 @@ Frame* leave_frame(Frame& frame, long result);
 
 // Where on the running thread's stacks a handler for `signal` should run.
 uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer);
-// Has the real kernel end the process.
+// Ends the running thread's process, and with the main one the server.
+[[noreturn]] void end_by(int signal);
+// Has the real kernel end the guest.
 [[noreturn]] void die_of_signal(int signal);
 // Whether Linux would end the server for that fault of the interrupted thread's.
 bool is_fatal(int fault);

@@ -11,6 +11,7 @@
 #include "guest/core/low_window.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/place.h"
+#include "guest/processes/fork.h"
 #include "guest/signals/alarms.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/signals.h"
@@ -38,7 +39,7 @@ void reset_thread(std::string_view programs_name) {
   unless_it_faults([&] { release_robust_mutexes(thread); });
   thread.robust_list = nullptr;
   thread.cleared_at_exit = nullptr;
-  thread.id = this_process().id < kFirstRevivedId ? this_process().id : kFirstProcessId;
+  thread.id = this_process().first_id;
   thread.signals.alternate_stack = {.ss_flags = SS_DISABLE};
   thread.settings.name = {};
   programs_name.copy(thread.settings.name.data(), thread.settings.name.size() - 1);
@@ -64,8 +65,7 @@ void discard_timers_signals(SignalQueue& queue) {
 
 // Those of alarm() and setitimer() go on.
 void delete_created_timers() {
-  const auto most = static_cast<int>(row_of(Limit::kTimers).most);
-  for (int id = 0; id < most && gauge(Limit::kTimers).used > 0; ++id) sys_timer_delete(id);
+  delete_created_alarms();
   discard_timers_signals(running_thread->signals.pending);
   discard_timers_signals(*this_process().pending_signals);
 }
@@ -88,6 +88,7 @@ void start_at(Frame& frame, uintptr_t entry, uintptr_t stack_pointer) {
 // From here on there is no program to return to.
 long replace_program(Frame& frame, const Executable& found, const FirstStack& stack) {
   reset_thread(name_of(found.name.data()));
+  leave_borrowed_space();
   reset_signal_actions();
   delete_created_timers();
   close_on_exec();
@@ -127,8 +128,7 @@ long sys_execveat(Frame& caller, int folder_fd, const char* path, const char* co
     if (with_efault([&] { return replace_program(caller, *found, stack); }) == 0) return 0;
   }
   refuse("execve", "the program could not be loaded, so the process was killed, as on Linux", EIO);
-  end_server_by_signal(SIGSEGV);
-  die_of_signal(SIGSEGV);
+  end_by(SIGSEGV);
 }
 
 long sys_arch_prctl(int operation, uintptr_t address) {
