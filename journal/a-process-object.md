@@ -27,7 +27,9 @@ Both objects are `Immortal`: with a default value that is not zero, a plain glob
 
 No header that the host shares has changed. So the runtime's interface is the same, and a stored state brings its own runtime anyway.
 
-## What still assumes one process
+## What still assumed one process
+
+[Processes in slots](processes-in-slots.md) has since dealt with these.
 
 - `this_process()` and `this_address_space()` give the first. They must follow the running thread, which needs a pointer to its process.
 - These act outside their process's turn, and so must remember whose they are: an `Alarm` that fires, a `signalfd`, a `MutexWait`, and a file's mappings when the file changes.
