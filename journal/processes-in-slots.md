@@ -23,6 +23,7 @@ Smaller things that a second process broke, and that the trial had shown or that
 - `run_others()` may be called on the server's own stack, which is in its slot. So a batch that has parked goes back to that vessel before it returns, even if another process is next.
 - A process that ends moves to vessel 0 before its slot becomes garbage, since the runtime calls libc, whose data is in the slot. So slot 0 is never used again.
 - A `signalfd` is inherited, and PostgreSQL has one in each backend. Telling them all of each signal would wake every process, so each remembers who has asked it.
+- The watchdog's timers count one vessel's time. So a hand-over also takes the turn away once a batch has lasted 100 ms.
 - A child's crash counts as a setback, so that it is not copied over a twin whose child is well.
 
 ## Results
@@ -33,7 +34,6 @@ RESULTS
 
 - **Tracking.** Until each vessel's writes are tracked, a checkpoint costs what exists, and not what was written.
 - A fork of over 64 MiB stops every process while it copies, and not only its own. Slots are copied by `pwrite`, without comparing first: that would save dirty pages only once those are tracked.
-- The watchdog times each vessel apart. Many processes that each compute for under 20 ms in one batch are not preempted.
 - A vessel's page tables are not freed when its process ends, and a backup makes a vessel only when that first runs.
 - Deploys, rehearsals, revival, the doctor and the status's table of limits know nothing of processes. The rule on crashes has no test in a pair.
 - Priority-inheriting futexes, shared mappings of `/dev/zero`, and `EPOLLEXCLUSIVE`, without which each connection wakes every worker.

@@ -7,6 +7,11 @@
 
 #include "serving.h"
 
+// For 5 to 15 ms of the processor's own clock, which is too short for a tick of the watchdog.
+static void work_for_a_while() {
+  for (const auto end = __builtin_ia32_rdtsc() + 25'000'000; __builtin_ia32_rdtsc() < end;) continue;
+}
+
 int main() {
   using namespace abreast;
   signal(SIGCHLD, SIG_IGN);
@@ -20,6 +25,7 @@ int main() {
     answer_lines(client, [&](const std::string& line) {
       if (line == "crash\n") __builtin_trap();
       for (volatile bool spins = line == "spin\n"; spins;) continue;
+      if (line == "work\n") work_for_a_while();
       return std::to_string(++*of_all) + " " + std::to_string(++own) + " " +
              std::to_string(getpid()) + "\n";
     });

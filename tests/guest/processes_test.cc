@@ -140,6 +140,17 @@ TEST(Processes, OneThatCrashesOrSpinsHoldsUpNoOther) {
   EXPECT_EQ(twin.guest.runaway_threads(), 1);
 }
 
+TEST(Processes, ManyThatEachComputeBrieflyCannotDrawOutABatch) {
+  constexpr uint32_t kClients = 60;
+  auto options = forking({"forking_server"});
+  options.max_processes = kClients + 1;
+  Driver guest(options);
+  guest.run();
+  for (Client& client : connect_clients(guest, kClients)) client.send("work\n");
+  guest.run();
+  EXPECT_GT(guest.runaway_threads(), 0);
+}
+
 // Its host would track the writes of the first process alone.
 TEST(Processes, NeverRunInAGuestThatWasLaunchedForOne) {
   Forked server;

@@ -13,7 +13,8 @@ constexpr Duration kSettleWithin = 200ms;
 // Redis, for one, saves a single change after an hour.
 constexpr Duration kSkipped = 2h;
 constexpr const char* kOneProcess =
-    "A guest is one process. See whether the server can use threads or an event loop instead.";
+    "A guest is one process. See whether the server can use threads or an event loop instead. "
+    "If it is small, guest.max_processes lets it fork: see docs/processes.md.";
 
 size_t count_new_processes(const launch::GuestProcess& guest) {
   return std::ranges::count_if(guest.remarks().refusals, &launch::Remarks::Refusal::makes_process);

@@ -100,7 +100,8 @@ struct Machine {
     volatile bool wants_turn;
     volatile uint32_t ticks;  // in this batch
     bool has_short_turns;
-    int64_t turns_ended_at_ns;  // by the real clock
+    int64_t turns_ended_at_ns;  // these two by the real clock
+    int64_t batch_began_at_ns;  // only with vessels
   };
 
   // See core/vessels.h.

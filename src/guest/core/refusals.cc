@@ -80,7 +80,7 @@ long refuse_process(const char* call) {
   long result = refuse(call, kOneProcessOnly, ENOSYS);
   if (serving) return result;
   give_up(sentence_of("it called %s as it started. Set it to stay in the foreground, in one "
-                      "process, without workers or helper programs",
+                      "process, without workers or helper programs, or raise guest.max_processes",
                       call)
               .data());
 }

@@ -7,6 +7,8 @@ namespace abreast::guest::watchdog {
 namespace {
 
 constexpr int64_t kShortTurnNs = kMillisecond;
+// Each vessel's timer counts only its own time, so many could take a turn each without a tick.
+constexpr int64_t kLongestBatchOfVesselsNs = 10 * kTickNs;
 
 void set_timer(int timer, int64_t first_ns, int64_t interval_ns) {
   itimerspec setting{.it_interval = to_timespec(interval_ns), .it_value = to_timespec(first_ns)};
@@ -32,7 +34,10 @@ void before_sleep() {
 
 void after_waking() {
   wind_up_if_due();
-  if (machine().watchdog.has_short_turns) begin_short_turn();
+  Machine::Watchdog& state = machine().watchdog;
+  if (state.has_short_turns) return begin_short_turn();
+  if (!chance::is_replay() && real_time_ns() > state.batch_began_at_ns + kLongestBatchOfVesselsNs)
+    state.wants_turn = true;
 }
 
 bool short_turn_is_due() {

@@ -9,6 +9,7 @@
 #include "guest/core/clock.h"
 #include "guest/core/cores.h"
 #include "guest/core/machine.h"
+#include "guest/core/slots.h"
 
 namespace abreast::guest::watchdog {
 
@@ -30,6 +31,7 @@ inline void begin_batch() {
   Machine::Watchdog& state = machine().watchdog;
   wind_up_if_due();
   if (cores::are_several()) machine().progressed_at_ticks = ticks();
+  if (slots::are_several()) state.batch_began_at_ns = real_time_ns();
   state.ticks = 0;
   state.wants_turn = false;
 }
