@@ -36,4 +36,4 @@ RESULTS
 - A fork of over 64 MiB stops every process while it copies, and not only its own. Slots are copied by `pwrite`, without comparing first: that would save dirty pages only once those are tracked.
 - A vessel's page tables are not freed when its process ends, and a backup makes a vessel only when that first runs.
 - Deploys, rehearsals, revival, the doctor and the status's table of limits know nothing of processes. The rule on crashes has no test in a pair.
-- Priority-inheriting futexes, shared mappings of `/dev/zero`, and `EPOLLEXCLUSIVE`, without which each connection wakes every worker.
+- Priority-inheriting futexes, and `EPOLLEXCLUSIVE`, without which each connection wakes every worker.

@@ -36,7 +36,7 @@
 #include "guest/filesystem/volumes.h"
 #include "guest/network/udp.h"
 #include "guest/operators_signals.h"
-#include "guest/processes/family.h"
+#include "guest/calls/processes/family.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/signals.h"
 #include "guest/signals/traps.h"

@@ -413,6 +413,10 @@ void check_shared_memory() {
   ABREAST_CHECK(status_of(holder) == SIGKILL && pthread_mutex_consistent(&shared->mutex) == 0);
   pthread_mutex_unlock(&shared->mutex);
 
+  char* zeros = map(MAP_SHARED, kPage, open("/dev/zero", O_RDWR));
+  in_child([&] { ++*zeros; });
+  ABREAST_CHECK(*zeros == 1);
+
   volatile int& count = shared->count;
   ABREAST_CHECK(status_of(start([&] { mprotect(shared, kPage, PROT_READ), count = 1; })) == SIGSEGV);
   ABREAST_CHECK(status_of(start([&] { munmap(shared, kPage), count = 1; })) == SIGSEGV);

@@ -9,7 +9,7 @@
 #include "guest/core/process.h"
 #include "guest/core/refusals.h"
 #include "guest/core/slots.h"
-#include "guest/processes/family.h"
+#include "guest/calls/processes/family.h"
 #include "guest/signals/signals.h"
 
 namespace abreast::guest {

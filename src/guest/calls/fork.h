@@ -9,7 +9,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
-#include "guest/processes/fork.h"
+#include "guest/calls/processes/fork.h"
 
 namespace abreast::guest {
 

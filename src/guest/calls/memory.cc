@@ -22,7 +22,7 @@
 #include "guest/files/waiting.h"
 #include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/stored_file.h"
-#include "guest/processes/shared_memory.h"
+#include "guest/calls/processes/shared_memory.h"
 #include "guest/threads/long_call.h"
 
 namespace abreast::guest {
@@ -265,11 +265,12 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   if (bytes == 0) return -EINVAL;
   bool shared = (flags & MAP_SHARED) != 0;
   StoredFile* file = nullptr;
-  if ((flags & MAP_ANONYMOUS) == 0) {
+  const File* given = (flags & MAP_ANONYMOUS) == 0 ? find_file(fd) : nullptr;
+  if ((flags & MAP_ANONYMOUS) == 0 && (given == nullptr || !given->maps_as_zeros())) {
     file = find_file_of<StoredFile>(fd);
     if (file == nullptr || file->node().is_folder()) {
-      if (find_file(fd) == nullptr) return -EBADF;
-      return refuse("mmap", "only a regular file can be mapped, not even /dev/zero", ENODEV);
+      if (given == nullptr) return -EBADF;
+      return refuse("mmap", "only a regular file or /dev/zero can be mapped", ENODEV);
     }
     if (offset < 0 || offset % kPageBytes != 0) return -EINVAL;
     if ((flags & MAP_TYPE) == MAP_SHARED_VALIDATE && (flags & MAP_SYNC) != 0) return -EOPNOTSUPP;

@@ -7,7 +7,7 @@
 #include "guest/core/slots.h"
 #include "guest/core/window.h"
 #include "guest/filesystem/file_mappings.h"
-#include "guest/processes/shared_memory.h"
+#include "guest/calls/processes/shared_memory.h"
 
 namespace abreast::guest {
 namespace {

@@ -47,7 +47,7 @@ struct AddressSpace {
 
   ExecutedProgram executed;
 
-  // These two are processes/shared_memory.cc's: what it has of that, and what it may never write.
+  // What it has of shared memory, and may never write: see calls/processes/shared_memory.h.
   Stretches shared;
   Stretches shared_read_only;
 

@@ -8,7 +8,7 @@
 //   and the hand-over to another build.
 //
 // A part whose type belongs to a later folder is made by the file that is named beside it.
-// processes/fork.cc copies a Process whole, and then says which parts a child starts afresh.
+// calls/processes/fork.cc copies a Process whole, and then says which parts a child starts afresh.
 #pragma once
 
 #include <sys/resource.h>

@@ -107,6 +107,8 @@ class File : public Leasable, public heap::Allocated {
   virtual bool ignores_seeks() const { return false; }
   // For what is no StoredFile: whether epoll takes it.
   virtual bool can_be_watched() const { return true; }
+  // For what is no StoredFile: whether mmap() gives anonymous memory, and not ENODEV.
+  virtual bool maps_as_zeros() const { return false; }
   virtual long describe(struct stat& status);
   // How long a blocking read or write may wait; 0 for ever.
   virtual int64_t timeout_ns(bool /*writing*/) const { return 0; }

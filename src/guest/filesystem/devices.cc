@@ -48,6 +48,7 @@ class Device final : public File {
   }
 
   bool ignores_seeks() const override { return type_ != kLog; }
+  bool maps_as_zeros() const override { return type_ == kZero; }
   bool can_be_watched() const override { return type_ != kNull && type_ != kZero; }
 
   long describe(struct stat& status) override {

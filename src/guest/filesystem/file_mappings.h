@@ -13,7 +13,7 @@ void start_file_mappings(AddressSpace& space = this_address_space());
 // For a fork, which can't be made if this process alone holds a file's bytes.
 bool has_unshareable_mapping();
 void copy_file_mappings_to(AddressSpace& copy);
-// For processes/shared_memory.h, within a SoleCall. The first fills zeros from a file of the image,
+// For memory that processes share, in a SoleCall. The first fills zeros from a file of the image,
 // none of whose shared mappings has those bytes. The mapping then holds them until the second.
 Mapping& map_for_all(Node& file, int64_t offset, uintptr_t begin, uintptr_t end);
 void unmap_for_all(Mapping& mapping);

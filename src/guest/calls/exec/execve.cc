@@ -11,7 +11,7 @@
 #include "guest/core/low_window.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/place.h"
-#include "guest/processes/fork.h"
+#include "guest/calls/processes/fork.h"
 #include "guest/signals/alarms.h"
 #include "guest/signals/delivery.h"
 #include "guest/signals/signals.h"

@@ -1,4 +1,4 @@
-#include "guest/processes/fork.h"
+#include "guest/calls/processes/fork.h"
 
 #include <sched.h>
 #include <unistd.h>
@@ -11,7 +11,7 @@
 #include "guest/core/vessels.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/file_mappings.h"
-#include "guest/processes/shared_memory.h"
+#include "guest/calls/processes/shared_memory.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/bad_pointers.h"
 #include "guest/threads/interest.h"

@@ -1,4 +1,4 @@
-#include "guest/processes/shared_memory.h"
+#include "guest/calls/processes/shared_memory.h"
 
 #include <sys/stat.h>
 

@@ -1,4 +1,4 @@
-#include "guest/processes/family.h"
+#include "guest/calls/processes/family.h"
 
 #include "guest/calls/memory.h"
 #include "guest/core/address_space.h"
@@ -8,7 +8,7 @@
 #include "guest/core/vessels.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/place.h"
-#include "guest/processes/fork.h"
+#include "guest/calls/processes/fork.h"
 #include "guest/signals/alarms.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/interest.h"
