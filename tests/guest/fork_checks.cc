@@ -74,7 +74,8 @@ class Cue {
 };
 
 template <typename T = char>
-T* map(int flags, size_t bytes = kPage, int fd = -1, int protection = kReadWrite, off_t offset = 0) {
+T* map(int flags, size_t bytes = kPage, int fd = -1, int protection = kReadWrite,
+       off_t offset = 0) {
   void* memory = mmap(nullptr, bytes, protection, flags | (fd < 0 ? MAP_ANONYMOUS : 0), fd, offset);
   ABREAST_CHECK(memory != MAP_FAILED);
   return static_cast<T*>(memory);
@@ -125,7 +126,8 @@ void check_nothing_is_left_behind() {
   char* early = map(MAP_PRIVATE, kBytes);
   for (int round = 0; round < 200; ++round) {
     in_child([&] {
-      for (char* memory : {untouched.data(), early, map(MAP_PRIVATE, kBytes), map(MAP_SHARED, kBytes)}) {
+      for (char* memory :
+           {untouched.data(), early, map(MAP_PRIVATE, kBytes), map(MAP_SHARED, kBytes)}) {
         ABREAST_CHECK(std::count(memory, memory + kBytes, 0) == kBytes);
         std::memset(memory, 1, kBytes);
       }
@@ -175,7 +177,8 @@ void check_waits() {
   const Cue may_end;
   const pid_t child = start([&] { may_end.take(), _exit(300); });
   siginfo_t details{};
-  ABREAST_CHECK(waitpid(-1, nullptr, WNOHANG) == 0 && fails(waitpid(child + 1, nullptr, 0), ECHILD));
+  ABREAST_CHECK(waitpid(-1, nullptr, WNOHANG) == 0 &&
+                fails(waitpid(child + 1, nullptr, 0), ECHILD));
   ABREAST_CHECK(waitid(P_ALL, 0, &details, WEXITED | WNOHANG) == 0 && details.si_pid == 0);
   ABREAST_CHECK(fails(waitid(P_ALL, 0, &details, WNOHANG), EINVAL));
   may_end.give();
@@ -291,7 +294,9 @@ void check_threads() {
     std::thread([] { pthread_mutex_lock(&held); }).detach();
     std::thread([] { Cue().take(); }).detach();
     std::thread([] { poll(nullptr, 0, -1); }).detach();
-    std::thread([&] { while (write(ends[1], "x", 1) == 1) continue; }).detach();
+    std::thread([&] {
+      while (write(ends[1], "x", 1) == 1) continue;
+    }).detach();
     std::thread([] { usleep(20'000), _exit(3); }).detach();
     sleep_for_ever();
   });
@@ -318,18 +323,29 @@ void check_vfork() {
   ABREAST_CHECK(status_of(child) == 0);
 }
 
+bool has_empty_break() {
+  const auto* added = static_cast<char*>(sbrk(1 << 20));
+  return std::count(added, added + (1 << 20), 0) == 1 << 20;
+}
+
 void check_programs() {
   pid_t child = 0;
   std::array<char*, 1> none{};
   ABREAST_CHECK(posix_spawn(&child, "/no/such", nullptr, nullptr, none.data(), environ) == ENOENT);
+  in_child([] { std::memset(sbrk(1 << 20), 1, 1 << 20); });
+  std::array<const char*, 3> words{"fork_checks", "empty_break"};
+  ABREAST_CHECK(posix_spawn(&child, "/proc/self/exe", nullptr, nullptr,
+                            const_cast<char**>(words.data()), environ) == 0);
+  ABREAST_CHECK(status_of(child) == 0);
   ABREAST_CHECK(chdir("/") == 0 && system("exit 5") == W_EXITCODE(5, 0));
   FILE* output = popen("for word in b c a; do echo $word; done | sort | tr -d '\\n'", "r");
   std::array<char, 8> text{};
   ABREAST_CHECK(fread(text.data(), 1, 7, output) == 3 && text.data() == std::string("abc"));
   ABREAST_CHECK(pclose(output) == 0);
   // That one is not position-independent, and forks in its turn.
-  ABREAST_CHECK(system("/usr/bin/python3 -S -c 'import os; exit(os.wait()[1] >> 8 if os.fork() else 6)'") ==
-                W_EXITCODE(6, 0));
+  ABREAST_CHECK(
+      system("/usr/bin/python3 -S -c 'import os; exit(os.wait()[1] >> 8 if os.fork() else 6)'") ==
+      W_EXITCODE(6, 0));
 
   // What it shared goes, and it can no longer be moved to another group.
   const int id = shmget(IPC_PRIVATE, 1, 0600);
@@ -385,7 +401,8 @@ void check_shared_memory() {
   pthread_mutexattr_init(&kind);
   pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
   pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
-  ABREAST_CHECK(pthread_mutex_init(&shared->mutex, &kind) == 0 && sem_init(&shared->done, 1, 0) == 0);
+  ABREAST_CHECK(pthread_mutex_init(&shared->mutex, &kind) == 0 &&
+                sem_init(&shared->done, 1, 0) == 0);
   std::array<pid_t, 4> children{};
   for (pid_t& child : children) {
     child = start([&] {
@@ -418,7 +435,8 @@ void check_shared_memory() {
   ABREAST_CHECK(*zeros == 1);
 
   volatile int& count = shared->count;
-  ABREAST_CHECK(status_of(start([&] { mprotect(shared, kPage, PROT_READ), count = 1; })) == SIGSEGV);
+  ABREAST_CHECK(status_of(start([&] { mprotect(shared, kPage, PROT_READ), count = 1; })) ==
+                SIGSEGV);
   ABREAST_CHECK(status_of(start([&] { munmap(shared, kPage), count = 1; })) == SIGSEGV);
   ABREAST_CHECK(madvise(shared, kPage, MADV_DONTNEED) == 0 && count == 400);
   ABREAST_CHECK(munmap(shared, 2 * kPage) == 0 && fails(msync(shared, kPage, MS_ASYNC), ENOMEM));
@@ -517,7 +535,8 @@ void check_locks() {
     return command == F_GETLK && range.l_type != F_UNLCK ? range.l_pid : result;
   };
   ABREAST_CHECK(lock(F_SETLK, 0) == 0);
-  in_child([&] { ABREAST_CHECK(fails(lock(F_SETLK, 0), EAGAIN) && lock(F_GETLK, 0) == getppid()); });
+  in_child(
+      [&] { ABREAST_CHECK(fails(lock(F_SETLK, 0), EAGAIN) && lock(F_GETLK, 0) == getppid()); });
   const Cue has_lock;
   const pid_t child = start([&] {
     ABREAST_CHECK(lock(F_SETLK, 1) == 0);
@@ -609,7 +628,8 @@ void check_socket_signals() {
     ABREAST_CHECK(getsockopt(pair[1], SOL_SOCKET, SO_PEERCRED, &peer, &length) == 0);
     ABREAST_CHECK(peer.pid == getppid() && write(pair[1], "x", 1) == 1);
   });
-  ABREAST_CHECK(sigwaitinfo(&input, nullptr) == SIGIO && close(pair[0]) == 0 && close(pair[1]) == 0);
+  ABREAST_CHECK(sigwaitinfo(&input, nullptr) == SIGIO && close(pair[0]) == 0 &&
+                close(pair[1]) == 0);
 }
 
 // The rest are only for a guest.
@@ -665,7 +685,8 @@ int ask_for_what_is_refused() {
   auto mapping_fails = [](void* address, size_t bytes, int flags, int fd) {
     return mmap(address, bytes, kReadWrite, MAP_SHARED | flags, fd, 0) == MAP_FAILED;
   };
-  ABREAST_CHECK(mapping_fails(nullptr, kPage, 0, file) && mapping_fails(nullptr, 2 * kPage, 0, file));
+  ABREAST_CHECK(mapping_fails(nullptr, kPage, 0, file) &&
+                mapping_fails(nullptr, 2 * kPage, 0, file));
   ABREAST_CHECK(mapping_fails(place, kPage, MAP_FIXED | MAP_ANONYMOUS, -1));
   ABREAST_CHECK(mapping_fails(place, kPage, MAP_FIXED, file));
   ABREAST_CHECK(mremap(shared, kPage, 2 * kPage, MREMAP_MAYMOVE) == MAP_FAILED);
@@ -686,6 +707,7 @@ int ask_for_what_is_refused() {
 int main(int count, char** arguments) {
   using namespace abreast;
   const std::string_view only = count > 1 ? arguments[1] : "";
+  if (only == "empty_break") return has_empty_break() ? 0 : 1;
   if (only == "table") return fill_the_table(), std::fflush(stdout), 7;
   if (only == "bomb") return outlast_a_bomb(), std::fflush(stdout), 7;
   if (only == "daemon") return become_a_daemon(0);

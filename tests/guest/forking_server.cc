@@ -9,7 +9,8 @@
 
 // For 5 to 15 ms of the processor's own clock, which is too short for a tick of the watchdog.
 static void work_for_a_while() {
-  for (const auto end = __builtin_ia32_rdtsc() + 25'000'000; __builtin_ia32_rdtsc() < end;) continue;
+  for (const auto end = __builtin_ia32_rdtsc() + 25'000'000; __builtin_ia32_rdtsc() < end;)
+    continue;
 }
 
 int main() {

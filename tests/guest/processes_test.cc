@@ -30,9 +30,9 @@ TEST_P(ProcessChecks, PassAsTheyDoOnLinux) {
 INSTANTIATE_TEST_SUITE_P(Every, ProcessChecks,
                          testing::Values("copies", "leftovers", "scavenging", "settings", "waits",
                                          "crashes", "signals", "groups", "orphans", "threads",
-                                         "vfork", "programs", "descriptors", "shared_memory", "private_futexes",
-                                         "system_v", "mapped_files", "locks", "passed_files",
-                                         "socket_signals"),
+                                         "vfork", "programs", "descriptors", "shared_memory",
+                                         "private_futexes", "system_v", "mapped_files", "locks",
+                                         "passed_files", "socket_signals"),
                          [](const auto& check) { return check.param; });
 
 TEST(Processes, AFullTableGivesEagainEvenAfterAForkBomb) {
@@ -46,7 +46,8 @@ TEST(Processes, AFullTableGivesEagainEvenAfterAForkBomb) {
 
 TEST(Processes, ADaemonsEndIsTheServersUnlessItsParentFailed) {
   EXPECT_EQ(Driver(forking({"fork_checks", "daemon"})).run_to_exit(), "exited with status 42");
-  EXPECT_EQ(Driver(forking({"fork_checks", "failed daemon"})).run_to_exit(), "exited with status 1");
+  EXPECT_EQ(Driver(forking({"fork_checks", "failed daemon"})).run_to_exit(),
+            "exited with status 1");
 }
 
 TEST(Processes, EachCountsTowardsTheLimitOnMemoryUntilItEnds) {

@@ -4,12 +4,12 @@
 
 #include <utility>
 
+#include "guest/calls/processes/family.h"
 #include "guest/core/gauges.h"
 #include "guest/core/identity.h"
 #include "guest/core/process.h"
 #include "guest/core/refusals.h"
 #include "guest/core/slots.h"
-#include "guest/calls/processes/family.h"
 #include "guest/signals/signals.h"
 
 namespace abreast::guest {

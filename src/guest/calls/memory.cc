@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "guest/calls/processes/shared_memory.h"
 #include "guest/core/address_space.h"
 #include "guest/core/cores.h"
 #include "guest/core/gauges.h"
@@ -22,7 +23,6 @@
 #include "guest/files/waiting.h"
 #include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/stored_file.h"
-#include "guest/calls/processes/shared_memory.h"
 #include "guest/threads/long_call.h"
 
 namespace abreast::guest {
@@ -283,7 +283,8 @@ long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd
   }
   if (shared && slots::are_several() && fixed && file == nullptr)
     return refuse("mmap", "memory that processes share can't have a fixed address", ENOMEM);
-  if (shared && slots::are_several() && !fixed && (file == nullptr || can_be_shared(file->node()))) {
+  if (shared && slots::are_several() && !fixed &&
+      (file == nullptr || can_be_shared(file->node()))) {
     if (!within_own_limits(bytes, 0)) return -ENOMEM;
     return shared_memory::map(bytes, protection, flags, file, offset);
   }
@@ -370,7 +371,8 @@ long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags) {
   }
   if (address % kPageBytes != 0 || bytes == 0 || new_bytes == 0) return -EINVAL;
   if (slots::is_shared(address) && shared_memory::is_mapped(address, bytes)) {
-    if (new_bytes > bytes) return refuse("mremap", "memory that processes share can't grow", ENOMEM);
+    if (new_bytes > bytes)
+      return refuse("mremap", "memory that processes share can't grow", ENOMEM);
   } else if (!window::is_taken(address, bytes)) {
     return -EFAULT;
   }
@@ -471,7 +473,10 @@ long sys_madvise(uintptr_t address, size_t bytes, int advice) {
   return window::is_taken(address, bytes) ? 0 : -ENOMEM;
 }
 
-void reserve_break() { space().break_start = space().program_break = window::take(kMaxBreakBytes); }
+void reserve_break() {
+  space().break_start = space().program_break = window::take(kMaxBreakBytes);
+  window::zero(space().break_start, kMaxBreakBytes);  // the slot may have been another process's
+}
 
 long sys_brk(uintptr_t address) {
   if (address < space().break_start || address > space().break_start + kMaxBreakBytes)

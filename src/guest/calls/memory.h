@@ -9,13 +9,14 @@ namespace abreast::guest {
 // Call it before the server maps anything, so that the break lies in no gap between its mappings.
 void reserve_break();
 
-[[nodiscard]] // What the address space that is at hand adds to the gauge of memory. That has shared memory once.
-size_t privately_mapped_bytes();
+[[nodiscard]]  // What the address space that is at hand adds to the gauge of memory. That has
+               // shared memory once.
+               size_t
+               privately_mapped_bytes();
 // For a process that ends. The static regions stay.
 void release_address_space();
 
-long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
-                            int64_t offset);
+long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, int64_t offset);
 [[nodiscard]] long sys_munmap(uintptr_t address, size_t bytes);
 [[nodiscard]] long sys_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags);
 [[nodiscard]] long sys_mprotect(uintptr_t address, size_t bytes, int protection);

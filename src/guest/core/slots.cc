@@ -37,9 +37,9 @@ void start() {
   private_bytes = slot_bytes - static_bytes;
   map_part(kViewAddress, kImageBytes, 0, MAP_FIXED_NOREPLACE);
   // Or a process that ran off its own part would write to another's.
-  or_die(kernel(SYS_mprotect, kServerAddress + private_bytes, kBytesOfAll - private_bytes,
-                PROT_NONE),
-         "keep processes apart");
+  or_die(
+      kernel(SYS_mprotect, kServerAddress + private_bytes, kBytesOfAll - private_bytes, PROT_NONE),
+      "keep processes apart");
 }
 
 std::optional<uint64_t> find_offset(size_t slot, uintptr_t address) {

@@ -60,8 +60,9 @@ bool fork_vessel() {
 void share_machine() {
   auto* const first = machine().stack.data();
   const size_t bytes = reinterpret_cast<uint8_t*>(&machine() + 1) - first;
-  const long copy = or_die(kernel(SYS_mmap, 0, bytes, kReadWrite, MAP_SHARED | MAP_ANONYMOUS, -1, 0),
-                           "map the runtime's own memory");
+  const long copy =
+      or_die(kernel(SYS_mmap, 0, bytes, kReadWrite, MAP_SHARED | MAP_ANONYMOUS, -1, 0),
+             "map the runtime's own memory");
   std::memcpy(reinterpret_cast<void*>(copy), first, bytes);
   or_die(kernel(SYS_mremap, copy, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, first),
          "share the runtime's own memory");

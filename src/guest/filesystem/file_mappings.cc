@@ -95,9 +95,8 @@ auto mappings_in(uintptr_t address, size_t bytes) {
 // Nothing is stored through a mapping that is unclaimed, so it is nobody's alias.
 bool share_bytes(const MappedRange& first, const MappedRange& second) {
   const bool are_one = first.begin == second.begin && first.space == second.space;
-  return first.shared && second.shared && !are_one && !first.is_unclaimed &&
-         !second.is_unclaimed && first.offset < second.end_offset() &&
-         second.offset < first.end_offset();
+  return first.shared && second.shared && !are_one && !first.is_unclaimed && !second.is_unclaimed &&
+         first.offset < second.end_offset() && second.offset < first.end_offset();
 }
 
 bool must_be_aliased(const MappedRange& mapping) {
@@ -162,8 +161,8 @@ void supersede_unclaimed(Mapping& mapping) {
   }
   if (mapping.aliased && shares_with_another_process(mapping)) {
     static_cast<MappedRange&>(mapping) = before;
-    return refuse("mmap", "writable bytes of a file that processes share can't have a fixed address",
-                  ENOMEM);
+    return refuse(
+        "mmap", "writable bytes of a file that processes share can't have a fixed address", ENOMEM);
   }
   if (mapping.aliased && cores::are_several()) {
     static_cast<MappedRange&>(mapping) = before;
@@ -235,14 +234,14 @@ bool is_kept(const Mapping& mapping) {
 }  // namespace
 
 void start_file_mappings(AddressSpace& space) {
-  if (space.file_mappings == nullptr) space.file_mappings = window::make_for_runtime<FileMappings>();
+  if (space.file_mappings == nullptr)
+    space.file_mappings = window::make_for_runtime<FileMappings>();
   space.file_mappings->ranges_of_own_pages = 0;
 }
 
 bool has_unshareable_mapping() {
-  return std::ranges::any_of(by_address(), [](const Mapping& each) {
-    return each.holds_bytes() || each.aliased;
-  });
+  return std::ranges::any_of(
+      by_address(), [](const Mapping& each) { return each.holds_bytes() || each.aliased; });
 }
 
 void copy_file_mappings_to(AddressSpace& copy) {
@@ -259,8 +258,12 @@ void copy_file_mappings_to(AddressSpace& copy) {
 
 Mapping& map_for_all(Node& file, int64_t offset, uintptr_t begin, uintptr_t end) {
   auto& mapping = *new Mapping;
-  static_cast<MappedRange&>(mapping) = {
-      .file = &file, .begin = begin, .end = end, .offset = offset, .shared = true, .space = nullptr};
+  static_cast<MappedRange&>(mapping) = {.file = &file,
+                                        .begin = begin,
+                                        .end = end,
+                                        .offset = offset,
+                                        .shared = true,
+                                        .space = nullptr};
   add(mapping);
   const int64_t last = std::min(mapping.end_offset(), file.size());
   for (int64_t at = offset; at < last && (at = file.next_data(at, last)) < last;) {
@@ -304,7 +307,8 @@ bool let_store(uintptr_t address) {
     begin = mapping->begin;
     end = mapping->end;
   } else if (own_pages::include(*mapping->space, begin)) {
-    while (begin > mapping->begin && own_pages::include(*mapping->space, begin - kPageBytes)) begin -= kPageBytes;
+    while (begin > mapping->begin && own_pages::include(*mapping->space, begin - kPageBytes))
+      begin -= kPageBytes;
     while (end < mapping->end && own_pages::include(*mapping->space, end)) end += kPageBytes;
   }
   own_pages::add(address / kPageBytes * kPageBytes);
@@ -395,7 +399,8 @@ const Mapping* find_kept_mapping(Node& file, int64_t offset) {
 }
 
 void write_place_of(const Mapping& mapping, state::Writer& writer) {
-  if (slots::are_several()) return;  // the next guest has only its first process, and nothing shared
+  if (slots::are_several())
+    return;  // the next guest has only its first process, and nothing shared
   writer.add(state::KeptMemory{mapping.offset, mapping.begin, mapping.bytes()});
 }
 

@@ -25,8 +25,9 @@ struct MappedRange {
   size_t bytes() const { return end - begin; }
   // Where the runtime finds `begin`, whichever process is running.
   uintptr_t reach() const {
-    return space == running_space ? begin
-                                  : slots::lasting_address(space != nullptr ? space->slot : 0, begin);
+    return space == running_space
+               ? begin
+               : slots::lasting_address(space != nullptr ? space->slot : 0, begin);
   }
   // As much of it as has the file's [from, to), which must be some.
   MappedRange within(int64_t from, int64_t to) const {

@@ -268,7 +268,8 @@ void Node::write_to_private(Mapping& mapping, Bytes source, int64_t offset) {
   mapping.change(first, window::whole_pages(end), [&](MutableBytes pages, int64_t pages_at) {
     MutableBytes before = MutableBytes(machine().file_block).first(kPage);
     for (int64_t at = pages_at; at < pages_at + std::ssize(pages); at += kPage) {
-      if (mapping.watched && own_pages::include(*mapping.space, mapping.begin + (at - mapping.offset)))
+      if (mapping.watched &&
+          own_pages::include(*mapping.space, mapping.begin + (at - mapping.offset)))
         continue;
       std::ranges::fill(before.subspan(read(before, at)), 0);
       if (std::memcmp(&pages[at - pages_at], before.data(), kPage) != 0) continue;

@@ -205,7 +205,8 @@ long StoredFile::lock_records(int command, struct flock& request) {
   if (!held && node_.is_on_disk())
     request = disk_locks::find_conflict(node_, wanted).value_or(request);
   if (!held) return 0;
-  const Process* holder = find_process_if([&](const Process& each) { return &each == held->owner; });
+  const Process* holder =
+      find_process_if([&](const Process& each) { return &each == held->owner; });
   request = {.l_type = held->type,
              .l_whence = SEEK_SET,
              .l_start = held->first,

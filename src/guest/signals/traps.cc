@@ -118,9 +118,9 @@ bool a_core_is_stopped() {
   return stopped.si_pid != 0;
 }
 
-// The guest stops with any of its cores or vessels, as a process does with any of its threads. Otherwise it
-// would seem well until a thread was lent to that core for good. It also ends with any, and in the
-// same way. A stray signal may have taken the place of the kernel's.
+// The guest stops with any of its cores or vessels, as a process does with any of its threads.
+// Otherwise it would seem well until a thread was lent to that core for good. It also ends with
+// any, and in the same way. A stray signal may have taken the place of the kernel's.
 void on_child(int signal, siginfo_t* details, void* context) {
   while ((control().has_stopped_core = a_core_is_stopped())) pause_briefly();
   siginfo_t ended{};

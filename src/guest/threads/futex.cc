@@ -93,7 +93,8 @@ long sys_futex(const uint32_t* word, int operation, uint32_t value, uintptr_t ti
       [[fallthrough]];
     case FUTEX_REQUEUE: {
       size_t woken = wake_interested(key_of(word), FUTEX_BITSET_MATCH_ANY, value);
-      return woken + move_interests(key_of(word), key_of(other_word), static_cast<uint32_t>(timeout_or_count));
+      return woken + move_interests(key_of(word), key_of(other_word),
+                                    static_cast<uint32_t>(timeout_or_count));
     }
     default:
       return refuse("futex", "only waiting, waking and requeueing are supported", ENOSYS);

@@ -146,7 +146,8 @@ long borrow_call_stack(const char* call) {
   if (running_thread->is_doomed || thread_count >= soft_limit(RLIMIT_NPROC)) return -EAGAIN;
   if (!gauge(Limit::kThreads).has_room()) return refuse_at(Limit::kThreads, call, EAGAIN);
   const uintptr_t call_stack = window::borrow(kCallStackBytes);
-  return call_stack != 0 ? static_cast<long>(call_stack) : refuse_at(Limit::kAddresses, call, EAGAIN);
+  return call_stack != 0 ? static_cast<long>(call_stack)
+                         : refuse_at(Limit::kAddresses, call, EAGAIN);
 }
 
 Thread& add_thread(Process& process, uintptr_t call_stack, const Frame& caller, uintptr_t stack) {

@@ -1,6 +1,7 @@
 #include "guest/calls/processes/family.h"
 
 #include "guest/calls/memory.h"
+#include "guest/calls/processes/fork.h"
 #include "guest/core/address_space.h"
 #include "guest/core/identity.h"
 #include "guest/core/scavenger.h"
@@ -8,7 +9,6 @@
 #include "guest/core/vessels.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/place.h"
-#include "guest/calls/processes/fork.h"
 #include "guest/signals/alarms.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/interest.h"
@@ -160,11 +160,11 @@ long sys_setpgid(pid_t process, pid_t group) {
   if (moved->session != own.session || moved->has_had_id(moved->session)) return -EPERM;
   if (moved != &own && moved->has_executed) return -EACCES;
   if (group == 0) group = process != 0 ? process : own.id;
-  const bool is_in_session =
-      moved->has_had_id(group) || (group == kManagersId && own.session == kManagersId) ||
-      find_process_if([&](const Process& each) {
-        return each.group == group && each.session == own.session;
-      }) != nullptr;
+  const bool is_in_session = moved->has_had_id(group) ||
+                             (group == kManagersId && own.session == kManagersId) ||
+                             find_process_if([&](const Process& each) {
+                               return each.group == group && each.session == own.session;
+                             }) != nullptr;
   if (!is_in_session) return -EPERM;
   moved->group = group;
   return 0;

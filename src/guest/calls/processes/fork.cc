@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "guest/calls/memory.h"
+#include "guest/calls/processes/shared_memory.h"
 #include "guest/core/address_space.h"
 #include "guest/core/gauges.h"
 #include "guest/core/memory_use.h"
@@ -11,7 +12,6 @@
 #include "guest/core/vessels.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/file_mappings.h"
-#include "guest/calls/processes/shared_memory.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/bad_pointers.h"
 #include "guest/threads/interest.h"
@@ -93,8 +93,10 @@ void copy_address_space_to(AddressSpace& copy) {
 
 long check_copy() {
   if (has_unshareable_mapping()) {
-    return refuse("fork", "a file that is mapped shared and writable at a fixed address can't be "
-                  "shared with a child", ENOMEM);
+    return refuse("fork",
+                  "a file that is mapped shared and writable at a fixed address can't be "
+                  "shared with a child",
+                  ENOMEM);
   }
   const AddressSpace& own = this_address_space();
   const size_t mapped = privately_mapped_bytes();
@@ -151,7 +153,8 @@ long start_process(const Frame& caller, const CloneRequest& request) {
   const int id = child->id = child->first_id = thread.id;
   thread.signals.alternate_stack = running_thread->signals.alternate_stack;
   if (has(CLONE_SETTLS)) thread.local_storage = request.local_storage;
-  if (has(CLONE_CHILD_CLEARTID)) thread.cleared_at_exit = reinterpret_cast<uint32_t*>(request.child_id);
+  if (has(CLONE_CHILD_CLEARTID))
+    thread.cleared_at_exit = reinterpret_cast<uint32_t*>(request.child_id);
   if (!has(CLONE_VM)) copy_address_space_to(*(child->space = address_spaces[child->slot]));
   if (has(CLONE_CHILD_SETTID)) store_in(*child->space, request.child_id, id);
   if (has(CLONE_PARENT_SETTID)) unless_it_faults([&] { *request.parent_id = id; });

@@ -162,7 +162,8 @@ long protect(uintptr_t address, size_t bytes, int protection) {
 }
 
 bool is_mapped(uintptr_t address, size_t bytes) {
-  return bytes <= slots::kSharedBytes && contains(space().shared, Stretch(address, address + bytes));
+  return bytes <= slots::kSharedBytes &&
+         contains(space().shared, Stretch(address, address + bytes));
 }
 
 void note_stores(uintptr_t address, size_t bytes) {
@@ -225,7 +226,8 @@ long sys_shmat(int id, uintptr_t address, int flags) {
     return refuse("shmat", "a segment has one address in all processes", EINVAL);
   const bool writes = (flags & SHM_RDONLY) == 0;
   const bool executes = (flags & SHM_EXEC) != 0;
-  if (!allows(*segment, S_IRUSR | (writes ? S_IWUSR : 0) | (executes ? S_IXUSR : 0))) return -EACCES;
+  if (!allows(*segment, S_IRUSR | (writes ? S_IWUSR : 0) | (executes ? S_IXUSR : 0)))
+    return -EACCES;
   note_use(*segment, segment->status.shm_atime);
   const int protection = PROT_READ | (writes ? PROT_WRITE : 0) | (executes ? PROT_EXEC : 0);
   return attach("shmat", *segment, segment->stretch, protection, writes);
