@@ -19,6 +19,7 @@
 #include <sys/time.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
@@ -102,17 +103,23 @@ void check_copies() {
   std::vector<int> on_heap(100'000, 4);
   volatile char* guarded = map(MAP_PRIVATE, kPage, -1, PROT_READ);
   const pid_t parent = getpid();
+  auto set_all = [&](int value) {
+    global = value;
+    local = value;
+    on_stack = value;
+    on_heap.back() = value;
+  };
   const Cue changed;
   const pid_t child = start([&] {
     changed.take();
     ABREAST_CHECK(global == 1 && local == 2 && on_stack == 3 && on_heap.back() == 4);
     ABREAST_CHECK(getppid() == parent && getpid() != parent && gettid() == getpid());
-    global = local = on_stack = on_heap.back() = 9;
+    set_all(9);
     ABREAST_CHECK(mprotect(const_cast<char*>(guarded), kPage, kReadWrite) == 0);
     *guarded = 9;
     in_child([&] { ABREAST_CHECK(global == 9 && on_heap.back() == 9 && *guarded == 9); });
   });
-  global = local = on_stack = on_heap.back() = 7;
+  set_all(7);
   changed.give();
   ABREAST_CHECK(status_of(child) == 0);
   ABREAST_CHECK(global == 7 && local == 7 && on_stack == 7 && on_heap.back() == 7 && *guarded == 0);
@@ -344,7 +351,8 @@ void check_programs() {
   ABREAST_CHECK(pclose(output) == 0);
   // That one is not position-independent, and forks in its turn.
   ABREAST_CHECK(
-      system("/usr/bin/python3 -S -c 'import os; exit(os.wait()[1] >> 8 if os.fork() else 6)'") ==
+      system(
+          "/usr/bin/python3 -S -c 'import os; os._exit(os.wait()[1] >> 8 if os.fork() else 6)'") ==
       W_EXITCODE(6, 0));
 
   // What it shared goes, and it can no longer be moved to another group.
@@ -435,9 +443,14 @@ void check_shared_memory() {
   ABREAST_CHECK(*zeros == 1);
 
   volatile int& count = shared->count;
-  ABREAST_CHECK(status_of(start([&] { mprotect(shared, kPage, PROT_READ), count = 1; })) ==
-                SIGSEGV);
-  ABREAST_CHECK(status_of(start([&] { munmap(shared, kPage), count = 1; })) == SIGSEGV);
+  ABREAST_CHECK(status_of(start([&] {
+                  mprotect(shared, kPage, PROT_READ);
+                  count = 1;
+                })) == SIGSEGV);
+  ABREAST_CHECK(status_of(start([&] {
+                  munmap(shared, kPage);
+                  count = 1;
+                })) == SIGSEGV);
   ABREAST_CHECK(madvise(shared, kPage, MADV_DONTNEED) == 0 && count == 400);
   ABREAST_CHECK(munmap(shared, 2 * kPage) == 0 && fails(msync(shared, kPage, MS_ASYNC), ENOMEM));
 }

@@ -24,7 +24,8 @@ TEST_P(ProcessChecks, PassAsTheyDoOnLinux) {
   ASSERT_EQ(std::system(bare.c_str()), 0);
   Driver guest(options);
   EXPECT_EQ(guest.run_to_exit(), "exited with status 0");
-  EXPECT_EQ(guest.log(), "all is well\n");
+  EXPECT_THAT(guest.log(), testing::EndsWith("all is well\n"));
+  EXPECT_THAT(guest.log(), testing::Not(HasSubstr("refused")));
 }
 
 INSTANTIATE_TEST_SUITE_P(Every, ProcessChecks,

@@ -11,8 +11,8 @@ void reserve_break();
 
 [[nodiscard]]  // What the address space that is at hand adds to the gauge of memory. That has
                // shared memory once.
-               size_t
-               privately_mapped_bytes();
+size_t
+privately_mapped_bytes();
 // For a process that ends. The static regions stay.
 void release_address_space();
 

@@ -119,12 +119,12 @@ class ActingAs {
   ActingAs& operator=(const ActingAs&) = delete;
   ~ActingAs() { become(before_); }
 
+ private:
   // A store each time would dirty the page.
   static void become(Process* process) {
     if (running_process != process) running_process = process;
   }
 
- private:
   Process* before_;
 };
 

@@ -72,9 +72,10 @@ long ParcelInCall::pack(const msghdr& message) {
     if (header.cmsg_len < sizeof header || header.cmsg_len > control.size() - at) return -EINVAL;
     if (header.cmsg_level != SOL_SOCKET || header.cmsg_type != SCM_RIGHTS)
       return refuse("sendmsg", "of control messages only SCM_RIGHTS is supported", EOPNOTSUPP);
-    for (size_t next = sizeof header; next + sizeof(int) <= header.cmsg_len; next += sizeof(int)) {
+    for (size_t place = sizeof header; place + sizeof(int) <= header.cmsg_len;
+         place += sizeof(int)) {
       int fd = 0;
-      std::memcpy(&fd, &control[at + next], sizeof fd);
+      std::memcpy(&fd, &control[at + place], sizeof fd);
       if (++count > kMaxFilesInParcel) return -EINVAL;
       File* file = find_file(fd);
       if (file == nullptr) return -EBADF;

@@ -4,6 +4,7 @@
 #include "guest/calls/processes/fork.h"
 #include "guest/core/address_space.h"
 #include "guest/core/identity.h"
+#include "guest/core/resource_limits.h"
 #include "guest/core/scavenger.h"
 #include "guest/core/slots.h"
 #include "guest/core/vessels.h"
@@ -107,6 +108,7 @@ void end_this_process() {
   Process& first = *process_table().front();
   vessels::continue_in(*first.space, vessels::first_local_storage());
   running_process = running_thread->process = &first;
+  apply_descriptor_limit();
   if (has_own_space && space.slot != 0) {
     space.is_in_use = false;
     slots::for_each_static_part([&](uintptr_t address, size_t bytes) {
