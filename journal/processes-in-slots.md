@@ -28,10 +28,27 @@ Smaller things that a second process broke, and that the trial had shown or that
 
 ## Results
 
-RESULTS
+Each of these ran once, on a machine with a load average of about 80. They show that it works, and not how fast.
+
+| trial | outcome |
+|---|---|
+| [nginx](../tests/system/test_processes.py) as a daemon with four workers, and 16 connections. Forced checkpoints, two kills of the primary, two joins and a cut of all power, with `--verify` and `--inject all` | Each connection kept its worker, and its count of requests had no gap. No image differed, and no call was refused. |
+| The same with a server that forks for each client, and counts in shared memory | No gap, with a fork at each step. |
+| [`processes_test`](../tests/guest/processes_test.cc): 20 checks that also run on Linux, and 10 tests of twins, limits and refusals | 27 of 30 passed at the first run. The three others are below. |
+| PostgreSQL 15 with its default shared memory, in a volume, through a kill and a cut of all power | It started, forked backends, and answered a query afterwards. pgbench never ran, since the trial named no database, so **no transaction was checked.** One `prctl` was refused twice. Answers waited 252 ms for a checkpoint at the median, with `--verify`. |
+
+The three failures are mended in the code, but **the mends have only been built, and not run:**
+
+- `settings` found a bug. A child that had lowered `RLIMIT_NOFILE` left that limit to the first process, since the guest goes on as that one after an end, and so saw no switch.
+- `descriptors` passed, but the test didn't expect the advice about a listener on loopback.
+- `programs` failed on Linux, by a mistake in its line of Python. So **a child's `execve`, `posix_spawn` and `leave_borrowed_space()` have never run in a guest.**
+
+The first run of the two system tests also failed, at the power cut, because their labs had no storage.
 
 ## What is left
 
+- **The older tests have not run on this change,** though it touches the scheduler, signals, memory and Unix sockets of every guest. Nor have the states of earlier runtimes, clang-tidy or the main load.
+  With one process a switch of threads has one more comparison, and a cut loads FS twice more.
 - **Tracking.** Until each vessel's writes are tracked, a checkpoint costs what exists, and not what was written.
 - A fork of over 64 MiB stops every process while it copies, and not only its own. Slots are copied by `pwrite`, without comparing first: that would save dirty pages only once those are tracked.
 - A vessel's page tables are not freed when its process ends, and a backup makes a vessel only when that first runs.

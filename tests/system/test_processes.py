@@ -32,6 +32,8 @@ http {
 
 
 class ProcessesTest(ServerTest):
+    storage = None
+
     def start_forking(self, command):
         return self.start_server(command, verify=True, set=SETTINGS)
 
