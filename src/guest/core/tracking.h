@@ -8,6 +8,8 @@ namespace abreast::guest {
 
 // Opens what the host and the functions below need. The process must still be dumpable.
 void prepare_for_tracking();
+// For this process's memory, or -1.
+int open_userfault_fd();
 
 // Takes one entry from the queue, and says whether there was any.
 bool protect_next();

@@ -11,6 +11,7 @@
 #include "guest/core/cores.h"
 #include "guest/core/gauges.h"
 #include "guest/core/slots.h"
+#include "guest/core/tracking.h"
 
 namespace abreast::guest::vessels {
 namespace {
@@ -19,11 +20,18 @@ Hooks hooks;
 uintptr_t first_storage = 0;
 SuspendedStack* moving_stack = nullptr;
 
+std::atomic<uint64_t>& own_turns() { return control().vessels.turns[machine().slot]; }
+
+void enrol() {
+  control().vessels.userfault_fds[machine().slot] = open_userfault_fd();
+  control().vessels.pids[machine().slot] = static_cast<int32_t>(kernel(SYS_getpid));
+}
+
 void become_vessel(size_t slot) {
   or_die(kernel(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL), "tie a vessel's life to the first's");
   if (kernel(SYS_getppid) != machine().core_pids[0]) kernel(SYS_exit_group, 1);
-  control().vessel_pids[slot] = static_cast<int32_t>(kernel(SYS_getpid));
   machine().slot = slot;
+  enrol();
   slots::map(slot);
   machine().protected_ranges.count = 0;
   hooks.prepare();
@@ -41,6 +49,7 @@ bool fork_vessel() {
   while (true) {
     const size_t next = baton.slot;
     machine().is_asleep = true;
+    ++own_turns();
     if (!std::exchange(baton.has_vessel[next], true) && fork_vessel()) {
       become_vessel(next);
     } else {
@@ -49,6 +58,7 @@ bool fork_vessel() {
     }
     std::atomic<uint32_t>& own = baton.is_given[machine().slot];
     while (own.exchange(0) == 0) kernel(SYS_futex, &own, FUTEX_WAIT, 0, nullptr);
+    ++own_turns();
     machine().is_asleep = false;
     cores::load_local_storage(baton.local_storage);
     apply_protections();
@@ -77,6 +87,8 @@ void start(const Hooks& given) {
   share_machine();
   machine().core_pids[0] = static_cast<int>(kernel(SYS_getpid));
   machine().baton.has_vessel[0] = true;
+  enrol();
+  ++own_turns();
   // As if pass_baton() had just been called.
   uint8_t* const top = machine().vessels_stack.data() + machine().vessels_stack.size();
   machine().passing_stack = reinterpret_cast<SuspendedStack*>(top - sizeof(void*)) - 1;

@@ -7,7 +7,7 @@
 // A vessel keeps nothing that the image needs, and is made when it is first given the baton. So an
 // image from a twin or a disk runs wherever a guest of one process does.
 //
-// Nothing tracks a vessel's writes, so the host compares the whole image at each cut.
+// The host finds their writes in the page tables of those that have run: io/dirty/vessel_scan.h.
 #pragma once
 
 #include "guest/core/frame.h"

@@ -6,7 +6,6 @@
 #include "guest/core/kernel.h"
 #include "guest/core/window.h"
 #include "guest/signals/signals.h"
-#include "guest/threads/interest.h"
 #include "guest/threads/phase.h"
 #include "guest/threads/turns.h"
 
@@ -107,11 +106,6 @@ void handle_fault(Frame& frame) {
 // Gives up the turn if that is wanted. Returns the signal to be handled next, or 0.
 int next_signal() {
   if (machine().watchdog.wants_turn) preempt_running_thread();
-  if (const Thread* survivor = this_process().threads->survivor;
-      survivor != nullptr && survivor != running_thread) {
-    set_blocked_signals(UINT64_MAX);  // or the process's signals could end with the thread
-    run_on_stack(running_thread->call_stack_top(), [] { sys_exit(0); });
-  }
   ThreadSignals& signals = running_thread->signals;
   if (signals.due() == 0) {
     signals.blocked = std::exchange(signals.blocked_after_call, {}).value_or(signals.blocked);
@@ -160,20 +154,6 @@ Frame* leave_frame(Frame& frame, long result) {
   return &frame;
 }
 
-bool end_other_threads() {
-  ProcessThreads& threads = *this_process().threads;
-  if (threads.survivor != nullptr) return false;
-  threads.survivor = running_thread;
-  threads.all.visit_while([](Thread& thread) {
-    if (&thread != running_thread)
-      send_signal({.si_signo = SIGKILL, .si_code = SI_KERNEL}, &thread);
-    return true;
-  });
-  while (threads.count > 1) wait_in_spite_of_signals(&threads.survivor);
-  threads.survivor = nullptr;
-  return true;
-}
-
 uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer) {
   const stack_t& stack = interrupted_thread().signals.alternate_stack;
   bool moves = (action_for(signal).flags & SA_ONSTACK) != 0 && stack.ss_size > 0 &&
@@ -187,6 +167,8 @@ bool is_fatal(int fault) {
 }
 
 void end_by(int signal) {
+  // Or signals for the process could end with a thread that its execve is ending.
+  if (running_thread->is_doomed) set_blocked_signals(UINT64_MAX);
   end_process_by_signal(signal);
   end_server_by_signal(signal);
   die_of_signal(signal);

@@ -59,11 +59,6 @@ template <typename Call>
 // the call stack and a handler must run, a copy on that handler's stack, to be entered afresh.
 Frame* leave_frame(Frame& frame, long result);
 
-// Returns once the running thread is its process's only one. As on Linux, each other's call is
-// interrupted, and it ends on its way out of the runtime. Gives false, having done nothing, if the
-// running thread is itself being ended so.
-[[nodiscard]] bool end_other_threads();
-
 // Where on the running thread's stacks a handler for `signal` should run.
 uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer);
 // Ends the running thread's process, and with the main one the server.

@@ -90,12 +90,7 @@ const siginfo_t* send_signal(const siginfo_t& details, Thread* thread) {
            (candidate.signals.blocked & bit_of_signal(details.si_signo)) == 0;
   };
   const bool for_process = thread == nullptr;
-  if (for_process) {
-    const Thread* survivor = this_process().threads->survivor;
-    thread = this_process().threads->all.find([&](const Thread& each) {
-      return accepts(each) && (survivor == nullptr || &each == survivor);
-    });
-  }
+  if (for_process) thread = this_process().threads->all.find(accepts);
   bool accepted = thread != nullptr && accepts(*thread);
   if (accepted && is_ignored(details.si_signo)) return &details;
   SignalQueue& queue =

@@ -67,7 +67,7 @@ uint32_t* where_libc_keeps_id(robust_list_head* list) {
   }
   ProcessThreads& own = *this_process().threads;
   if (own.count == 1) take_process_apart();
-  --own.count;
+  if (--own.count == 1 && own.survivor != nullptr) wake_interested(&own.survivor, UINT32_MAX);
   gauge(Limit::kThreads).used = --thread_count;
   end_running_thread();
 }
@@ -168,6 +168,19 @@ Thread& add_thread(Process& process, uintptr_t call_stack, const Frame& caller, 
   asm("fnstcw %0" : "=m"(child.stack->x87_control));
   if (abreast_has_gs_base) asm volatile("rdgsbase %0" : "=r"(child.stack->gs_base));
   return child;
+}
+
+bool end_other_threads() {
+  if (running_thread->is_doomed) return false;
+  ProcessThreads& own = *this_process().threads;
+  own.survivor = running_thread;
+  own.all.visit_while([](Thread& thread) {
+    if (&thread != running_thread) doom(thread);
+    return true;
+  });
+  while (own.count > 1) wait_in_spite_of_signals(&own.survivor);
+  own.survivor = nullptr;
+  return true;
 }
 
 void end_process_by_exit(int status) { end_process_unless_main(W_EXITCODE(status, 0)); }

@@ -127,6 +127,11 @@ Thread* find_thread(int id);
 // One that goes on from the caller's call, with that stack and the result 0. It has no turn yet.
 Thread& add_thread(Process& process, uintptr_t call_stack, const Frame& caller, uintptr_t stack);
 
+// Returns once the running thread is its process's only one. As on Linux, each other's call is
+// interrupted, and it ends on its way out of the runtime. Gives false, having done nothing, if the
+// running thread is itself being ended so.
+[[nodiscard]] bool end_other_threads();
+
 // Call these where the running thread's process would end. They return only if that is the end of
 // the whole server: see main_process. Any stack will do.
 void end_process_by_exit(int status);

@@ -8,6 +8,7 @@
 #include "guest/core/address_space.h"
 #include "guest/core/gauges.h"
 #include "guest/core/memory_use.h"
+#include "guest/core/scavenger.h"
 #include "guest/core/slots.h"
 #include "guest/core/vessels.h"
 #include "guest/files/descriptors.h"
@@ -36,27 +37,52 @@ Process* find_free_entry() {
   return table.size() < slots::count ? &add_to_process_table() : nullptr;
 }
 
+// A child's memory is written by way of the file. Stores would fault for each new page, and leave
+// the parent with page tables for all its children, which each of its checkpoints would read.
+void write_to_image(uint64_t offset, const void* bytes, size_t count) {
+  if (kernel(SYS_pwrite64, kImageFd, bytes, count, offset) != static_cast<long>(count))
+    die("The runtime could not copy a process.");
+  control().vessels.declared.push({offset, count});
+}
+
+// Both of these take addresses in the view.
+void clear_leftovers(uintptr_t address, uintptr_t end) {
+  static constexpr std::array<uint8_t, kPageBytes> kZeros{};
+  const uintptr_t first = window::next_existing(address, end);
+  if (first != end) scavenger::add(first, end - first);
+  for (uintptr_t page = first; page < end; page = window::next_existing(page + kPageBytes, end)) {
+    write_to_image(window::offset_of(page), kZeros.data(), kPageBytes);
+    SoleCall::count(kPageBytes, true);
+  }
+}
+
+void copy_existing(uintptr_t from, uintptr_t to, size_t bytes) {
+  for (size_t done = 0; done < bytes;) {
+    const uint64_t offset = window::offset_of(to + done);
+    std::array<uint64_t, 2> offsets = {window::offset_of(from + done), offset};
+    const size_t step = std::min<size_t>(bytes - done, LongCall::kStepBytes);
+    const size_t count = or_die(
+        kernel(SYS_copy_file_range, kImageFd, &offsets.front(), kImageFd, &offsets.back(), step, 0),
+        "copy a process");
+    control().vessels.declared.push({offset, count});
+    done += count;
+    SoleCall::count(static_cast<int64_t>(count), true);
+  }
+}
+
 // Gives the slot the bytes that are at hand in that stretch. It may hold an earlier process's.
 void copy_to_slot(size_t slot, uintptr_t address, size_t bytes) {
   const uintptr_t from = window::lasting_address(address);
   const uintptr_t to = slots::lasting_address(slot, address);
   for (size_t done = 0; done < bytes;) {
     const size_t first = window::next_existing(from + done, from + bytes) - from;
-    SoleCall::count(window::zero(to + done, first - done), true);
+    clear_leftovers(to + done, to + first);
     if (first == bytes) return;
     const uint64_t offset = window::offset_of(from);
     const uint64_t hole =
         or_die(kernel(SYS_lseek, kImageFd, offset + first, SEEK_HOLE), "search the image");
-    const size_t end = std::clamp<size_t>(hole - offset, first + kPageBytes, bytes);
-    // A store would fault for each new page, and have Linux clear it first.
-    for (done = first; done < end;) {
-      const size_t step = std::min<size_t>(end - done, LongCall::kStepBytes);
-      const long count =
-          or_die(kernel(SYS_pwrite64, kImageFd, from + done, step, window::offset_of(to) + done),
-                 "copy a process");
-      done += count;
-      SoleCall::count(count, true);
-    }
+    done = std::clamp<size_t>(hole - offset, first + kPageBytes, bytes);
+    copy_existing(from + first, to + first, done - first);
   }
 }
 
@@ -132,7 +158,8 @@ void inherit(Process& child) {
 void store_in(const AddressSpace& space, int* word, int value) {
   const auto address = reinterpret_cast<uintptr_t>(word);
   const uintptr_t lasting = slots::lasting_address(space.slot, address);
-  if (lasting != address && is_readable(word)) *reinterpret_cast<int*>(lasting) = value;
+  if (lasting != address && is_readable(word))
+    write_to_image(window::offset_of(lasting), &value, sizeof value);
 }
 
 }  // namespace
