@@ -19,7 +19,7 @@ abreast_library(cli
     doctor_command.cc
     extract_command.cc
     first_config.cc
-    first_volumes.cc fleet_revival.cc
+    first_trial.cc fleet_revival.cc
     history_commands.cc
     init_command.cc
     limits_command.cc

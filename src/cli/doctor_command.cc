@@ -60,6 +60,8 @@ void add_doctor_command(CLI::App& app) {
   for (CLI::Option* setting :
        {add_server_command(*doctor, guest.command, "The server and its arguments, after --"),
         doctor->add_option("--user", guest.user, "As guest.user")->capture_default_str(),
+        doctor->add_option("--max-processes", guest.max_processes, "As guest.max_processes")
+            ->check(CLI::Range(size_t{1}, guest::kMaxProcesses)),
         doctor->add_option("--folder", guest.folder, "As guest.folder"),
         doctor->add_option("--environment", guest.environment, "One more NAME=value")
             ->allow_extra_args(false),

@@ -20,6 +20,7 @@ struct Blanks {
   std::vector<std::string> command;
   std::vector<std::string> volumes;
   std::string user;
+  size_t max_processes = 1;
   bool both_hear = false;
   std::string timing = "default";
   std::string storage = "checkpoint";

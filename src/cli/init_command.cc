@@ -15,7 +15,7 @@
 #include "cli/certificates.h"
 #include "cli/command.h"
 #include "cli/first_config.h"
-#include "cli/first_volumes.h"
+#include "cli/first_trial.h"
 #include "cli/sealing.h"
 #include "config/edit.h"
 #include "config/storage_key.h"
@@ -337,8 +337,7 @@ void init(Arguments arguments) {
           .name);
   const std::optional<config::Config> model = earlier_of_service(arguments);
   if (!model && !first.is_keeper()) {
-    std::ranges::copy(find_data_volumes(first, arguments.client),
-                      std::back_inserter(arguments.blanks.volumes));
+    fill_in_by_trial(arguments.blanks, first, arguments.client);
     texts = make_configs(arguments);
   }
   if (!exists(top)) or_throw(mkdir(top.c_str(), S_IRWXU), "create " + top.string());

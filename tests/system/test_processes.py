@@ -6,6 +6,7 @@ import shutil
 import tempfile
 from pathlib import Path
 
+from lab import postgresql
 from lab.layout import SERVICE_ADDRESS, built
 from support.servers import Repeating, ServerTest
 
@@ -100,3 +101,20 @@ class Nginx(ProcessesTest):
 
         self.go_through_everything(lab, step)
         self.assertGreater(len(set(workers.values())), 1)
+
+
+class PostgreSQL(ProcessesTest):
+    def test_it_keeps_each_confirmed_transaction_and_its_clients(self):
+        cluster = self.enterContext(postgresql.cluster())
+        lab = self.start_server(cluster.command, set=cluster.settings)
+        with postgresql.Pgbench(lab, 4, "--rate", "20") as pgbench:
+            pgbench.wait_for_more()
+            lab.kill("primary")
+            pgbench.wait_for_more()
+            before = lab.restart(PROTECTED_WITHIN_S)
+            pgbench.wait_for_more()
+            lab.fault("kill all")
+            lab.fault("restart")
+            lab.wait_new_epoch(before, PROTECTED_WITHIN_S)
+            pgbench.wait_for_more()
+        self.assertEqual(lab.status()["refused_calls"], [])

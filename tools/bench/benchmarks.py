@@ -361,6 +361,9 @@ BENCHMARKS |= {
     "memcached-faults": Benchmark(
         "every single fault in turn, on four cores", servers.every_fault(memcached.example), RACING
     ),
+    "postgresql-faults": Benchmark(
+        "random single faults under pgbench, with every transaction counted", servers.postgresql_soak, faults=100
+    ),
     "jvm-faults": Benchmark(
         "the same, with a full collection after each",
         servers.every_fault(java.example, servers.collect_and_audit),

@@ -7,23 +7,25 @@ SERVERS. Most clients are closed loops, so the p99 is that at the highest throug
 import contextlib
 import functools
 import os
+import random
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Callable, Iterable, NamedTuple
+from typing import Any, Callable, Iterable, Iterator, NamedTuple
 
 from bench.scenarios import P99_LIMIT_MS
 from bench.watcher import Watcher
-from lab import LabError, gateways, java, memcached, redis_server
+from lab import LabError, gateways, java, memcached, postgresql, redis_server
 from lab.clients import Load
 from lab.driver import Lab
-from lab.single_faults import CORE_FAULTS, LASTING_S, SINGLE_FAULTS, Step, endure, wait_steady
+from lab.single_faults import CORE_FAULTS, LASTING_S, SINGLE_FAULTS, Step, endure, random_schedule, wait_steady
 from lab.wrk import Wrk
 
 MODES = {"kernel": "bare", "solo": "solo", "lockstep": "protected"}
 GATEWAY_CARDS, GATEWAY_RATE_STEP = 100_000, 10_000
 REJOIN_LIMIT_S = 30
 COLLECTIONS = 10
+PGBENCH_CLIENTS, PGBENCH_SCALE = 50, 10
 KEYS = 10_000  # for each client
 
 
@@ -35,6 +37,7 @@ class Server(NamedTuple):
     measure: Callable
     # It ends by overloading the pair, so it must itself see that its figures were protected.
     overloads: bool = False
+    bare_wrapper: Iterable[str] = ()  # for one that refuses to run as root
 
 
 def _chains(lab, **options):
@@ -61,6 +64,17 @@ def _counters(make_example, warm_up_s=0):
 @contextlib.contextmanager
 def _redis():
     yield Server(redis_server.command(), [], redis_server.measure)
+
+
+@contextlib.contextmanager
+def _postgresql() -> Iterator[Server]:
+    def measure(lab: Lab, seconds: float, workers: int) -> tuple[float, float]:
+        with postgresql.Pgbench(lab, PGBENCH_CLIENTS * workers) as pgbench:
+            time.sleep(seconds)
+        return pgbench.rate, pgbench.p99_ms
+
+    with postgresql.cluster(PGBENCH_SCALE) as cluster:
+        yield Server(cluster.command, cluster.settings, measure, bare_wrapper=postgresql.AS_GUEST)
 
 
 @contextlib.contextmanager
@@ -105,6 +119,7 @@ def _gateway(server):
 
 SERVERS = {
     "redis": ("redis-benchmark's INCR of 10,000 keys on 50 connections", _redis),
+    "postgresql": ("pgbench's transactions from 50 clients, at the scale of 10", _postgresql),
     "nginx": ("HTTPS, a page of 1 KiB to wrk on 64 keep-alive connections", _nginx),
     "nginx-handshakes": (
         "the same with a new connection for each request",
@@ -137,6 +152,8 @@ def labs_for(run, server, modes):
     options["set"] = server.settings + options.get("set", [])
     for mode in _asked_for(run, modes):
         command = server.command
+        if mode == "kernel":
+            command = [*getattr(server, "bare_wrapper", ()), *command]
         if mode == "kernel" and "cores" in options:
             processors = sorted(os.sched_getaffinity(0))[-int(options["cores"]) :]
             command = ["/usr/bin/taskset", "-c", ",".join(map(str, processors)), *command]
@@ -191,6 +208,25 @@ def every_fault(make_example, check=lambda lab: None):
         }
 
     return scenario
+
+
+def postgresql_soak(run: Any) -> dict[str, float]:
+    """Random single faults under pgbench, which keeps its connections."""
+    seed = run.settings.fault_seed if run.settings.fault_seed is not None else random.randrange(10**6)
+    print(f"The faults' seed is {seed}.")
+    with _postgresql() as server:
+        [(_, lab)] = labs_for(run, server, ["lockstep"])
+        with lab, Watcher(lab) as watcher, postgresql.Pgbench(lab, PGBENCH_CLIENTS) as pgbench:
+            wait_steady(lab, REJOIN_LIMIT_S)
+            for step in random_schedule(random.Random(seed), run.settings.faults):
+                outcome = endure(lab, step, REJOIN_LIMIT_S)
+                print(f"{step.words}: protected after {outcome.protected_after_s:.1f} s", flush=True)
+    return {
+        "faults": run.settings.faults,
+        "epochs": watcher.epoch_changes(),
+        "transactions": pgbench.confirmed,
+        "longest_transaction_ms": pgbench.longest_ms,
+    }
 
 
 def collect_and_audit(lab):

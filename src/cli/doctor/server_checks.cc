@@ -13,8 +13,8 @@ constexpr Duration kSettleWithin = 200ms;
 // Redis, for one, saves a single change after an hour.
 constexpr Duration kSkipped = 2h;
 constexpr const char* kOneProcess =
-    "A guest is one process. See whether the server can use threads or an event loop instead. "
-    "If it is small, guest.max_processes lets it fork: see docs/processes.md.";
+    "Raise guest.max_processes, and try again with --max-processes. A server that can use threads "
+    "or an event loop instead is faster with those.";
 
 size_t count_new_processes(const launch::GuestProcess& guest) {
   return std::ranges::count_if(guest.remarks().refusals, &launch::Remarks::Refusal::makes_process);
@@ -136,8 +136,8 @@ Finding try_housekeeping(Trial& trial) {
   if (count_new_processes(trial.process()) > 0) {
     return {"processes", Grade::kObstacle,
             "The server tried to start a process within two hours of its clock.",
-            "A guest is one process. Turn off what it does in the background, such as Redis's "
-            "snapshots (--save '')."};
+            "Turn off what it does in the background, such as Redis's snapshots (--save ''), or "
+            "raise guest.max_processes."};
   }
   if (trial.alive())
     return {"housekeeping", Grade::kGood, "It went through two hours of its clock."};

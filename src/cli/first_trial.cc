@@ -1,4 +1,4 @@
-#include "cli/first_volumes.h"
+#include "cli/first_trial.h"
 
 #include <fmt/format.h>
 
@@ -7,6 +7,9 @@
 
 namespace abreast::cli {
 namespace {
+
+// More than PostgreSQL's own settings allow. Each then has 32 GiB of addresses.
+constexpr size_t kUsualProcesses = 256;
 
 // A volume is mounted over its folder, so it can't be one that the whole machine uses.
 constexpr auto kSharedFolders = std::to_array<std::string_view>({"/",
@@ -44,10 +47,14 @@ bool is_within(const config::Path& path, const config::Path& folder) {
   return std::ranges::mismatch(folder, path).in1 == folder.end();
 }
 
-}  // namespace
+bool wants_processes(const doctor::Report& report) {
+  return std::ranges::any_of(report.refused_calls, [](const doctor::RefusedCall& refused) {
+    return refused.reason == guest::kOneProcessOnly || refused.call == "shmget";
+  });
+}
 
-std::vector<std::string> find_data_volumes(config::Config config, const std::string& client) {
-  doctor::Report report = try_server(config, client);
+std::vector<std::string> find_data_volumes(config::Config config, const std::string& client,
+                                           doctor::Report report) {
   if (!report.can_protect()) {
     fmt::print(
         "The server passed no trial here, so its data was not looked for. Run `abreast "
@@ -73,6 +80,19 @@ std::vector<std::string> find_data_volumes(config::Config config, const std::str
     }
   }
   return added;
+}
+
+}  // namespace
+
+void fill_in_by_trial(Blanks& blanks, config::Config config, const std::string& client) {
+  doctor::Report report = try_server(config, client);
+  if (wants_processes(report)) {
+    fmt::print("The server starts processes, so guest.max_processes is {}.\n", kUsualProcesses);
+    blanks.max_processes = config.guest.max_processes = kUsualProcesses;
+    report = try_server(config, client);
+  }
+  std::ranges::copy(find_data_volumes(config, client, std::move(report)),
+                    std::back_inserter(blanks.volumes));
 }
 
 }  // namespace abreast::cli
