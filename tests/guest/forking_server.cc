@@ -13,6 +13,8 @@ static void work_for_a_while() {
     continue;
 }
 
+static volatile bool is_spoilt = false;  // only ever from outside
+
 int main() {
   using namespace abreast;
   signal(SIGCHLD, SIG_IGN);
@@ -24,7 +26,8 @@ int main() {
     close(listener);
     int own = 0;
     answer_lines(client, [&](const std::string& line) {
-      if (line == "crash\n") __builtin_trap();
+      if (line == "where\n") return std::to_string(reinterpret_cast<uintptr_t>(&is_spoilt)) + "\n";
+      if (line == "crash\n" || is_spoilt) __builtin_trap();
       for (volatile bool spins = line == "spin\n"; spins;) continue;
       if (line == "work\n") work_for_a_while();
       return std::to_string(++*of_all) + " " + std::to_string(++own) + " " +

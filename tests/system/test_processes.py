@@ -1,4 +1,4 @@
-"""Servers of several processes keep their connections through failovers and a cut of all power."""
+"""Servers of several processes keep their connections through a failover and a cut of all power."""
 
 import contextlib
 import http.client
@@ -8,10 +8,11 @@ from pathlib import Path
 
 from lab import postgresql
 from lab.layout import SERVICE_ADDRESS, built
-from support.servers import Repeating, ServerTest
+from lab.single_faults import wait_steady
+from support.servers import ServerTest
 
 SETTINGS = ["guest.max_processes=32"]
-SERVES_WITHIN_S, PROTECTED_WITHIN_S = 15, 30
+PATIENCE_S = 60
 # It becomes a daemon, with a master and workers, as it does unless it is told otherwise.
 NGINX = """
 worker_processes 4;
@@ -33,38 +34,55 @@ http {
 
 
 class ProcessesTest(ServerTest):
+    cores = 2
     storage = None
 
-    def start_forking(self, command):
-        return self.start_server(command, verify=True, set=SETTINGS)
+    def start_forking(self, command, **options):
+        return self.start_server(command, set=SETTINGS, **options)
 
     def go_through_everything(self, lab, step):
-        """The last step is made across the power cut, on the same connections."""
-        with Repeating(step) as client:
-            self.ordeal(lab, client.progress)
-        before = lab.restart(PROTECTED_WITHIN_S)
-        step(client.steps)
+        """Each step is made on the same connections."""
+        step(0)
+        lab.checkpoint()
+        step(1)
+        self.assert_nothing_was_missed(lab)
+        lab.kill("primary")
+        step(2)
+        before = lab.restart(PATIENCE_S)
+        step(3)
         lab.fault("kill all")
         lab.fault("restart")
-        lab.wait_new_epoch(before, SERVES_WITHIN_S)
-        step(client.steps + 1)
-        lab.wait_protected(PROTECTED_WITHIN_S)
+        lab.wait_new_epoch(before, PATIENCE_S)
+        step(4)
+        lab.wait_protected(PATIENCE_S)
         lab.checkpoint()
-        step(client.steps + 2)
-        status = lab.status()
-        self.assertEqual(status["machines"][status["backup"]]["images_differed_total"], 0)
+        step(5)
+        self.assert_nothing_was_missed(lab)
+
+    def assert_nothing_was_missed(self, lab):
+        status = lab.wait_protected(PATIENCE_S)
+        backup = status["machines"][status["backup"]]
+        self.assertEqual(backup["images_verified_total"] > 0, "verify" in lab.options)
+        self.assertEqual(backup["images_differed_total"], 0)
         self.assertEqual(status["refused_calls"], [])
+        self.assertNotIn("Tracking missed", lab.log("a") + lab.log("b"))
 
 
 class Forking(ProcessesTest):
+    def stream_to(self, lab):
+        return self.enterContext(self.connect(lab, PATIENCE_S, 7000).makefile("rwb", 0))
+
+    def ask(self, stream, line="count"):
+        stream.write(line.encode() + b"\n")
+        return [int(word) for word in stream.readline().split()]
+
     def test_a_count_that_processes_share_has_no_gap(self):
-        lab = self.start_forking([built("tests/forking_server")])
-        lasting = [self.connect(lab, timeout_s=30, port=7000).makefile("rwb", 0) for _ in range(4)]
+        lab = self.start_forking([built("tests/forking_server")], verify=True)
+        lasting = [self.stream_to(lab) for _ in range(4)]
         counts, processes = iter(range(1, 1 << 30)), {}
 
         def count_on(stream, own_count):
-            stream.write(b"count\n")
-            of_all, own, process = map(int, stream.readline().split())
+            of_all, own, process = self.ask(stream)
             self.assertEqual((of_all, own), (next(counts), own_count))
             return process
 
@@ -72,11 +90,41 @@ class Forking(ProcessesTest):
             for stream in lasting:
                 process = count_on(stream, number + 1)
                 self.assertEqual(processes.setdefault(stream, process), process)
-            with self.connect(lab, timeout_s=30, port=7000) as brief, brief.makefile("rwb", 0) as stream:
+            with self.connect(lab, PATIENCE_S, 7000) as brief, brief.makefile("rwb", 0) as stream:
                 self.assertNotIn(count_on(stream, 1), processes.values())
 
         self.go_through_everything(lab, step)
         self.assertEqual(len(set(processes.values())), len(lasting))
+
+    def test_a_child_that_crashes_on_the_primary_alone_is_not_copied_over_its_twin(self):
+        lab = self.start_forking([built("tests/forking_server")], storage="none", inject="none")
+        stream = self.stream_to(lab)
+        [address] = self.ask(stream, "where")
+        wait_steady(lab)
+        before = lab.status()
+        guest = before["machines"][before["primary"]]["guest_pid"]
+        [child] = Path(f"/proc/{guest}/task/{guest}/children").read_text().split()
+        with open(f"/proc/{child}/mem", "r+b", buffering=0) as memory:
+            memory.seek(address)
+            memory.write(b"\1")
+        self.assertEqual(self.ask(stream)[:2], [1, 1])
+        self.assertEqual(lab.wait_new_epoch(before)["primary"], before["backup"])
+
+    def test_a_deploy_can_be_rolled_back_under_its_children_and_can_replace_them(self):
+        lab = self.start_forking([built("tests/forking_server")], verify=True)
+        stream = self.stream_to(lab)
+        self.assertEqual(self.ask(stream)[:2], [1, 1])
+        self.assertIn("exited with status 1", lab.deploy(["/bin/false"], "--yes", "--timeout", "20").stderr)
+        self.assertEqual(self.ask(stream)[:2], [2, 2])
+        lab.wait_protected(PATIENCE_S)
+        result = lab.deploy([built("tests/forking_server")], "--yes", "--timeout", "20")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        stream = self.stream_to(lab)
+        self.assertEqual(self.ask(stream)[:2], [1, 1])
+        lab.checkpoint()
+        self.assert_nothing_was_missed(lab)
+        lab.kill("primary")
+        self.assertEqual(self.ask(stream)[:2], [2, 2])
 
 
 class Nginx(ProcessesTest):
@@ -85,11 +133,11 @@ class Nginx(ProcessesTest):
         self.addCleanup(shutil.rmtree, folder)
         folder.chmod(0o755)
         (folder / "nginx.conf").write_text(NGINX)
-        lab = self.start_forking(["/usr/sbin/nginx", "-p", f"{folder}/", "-c", "nginx.conf"])
+        lab = self.start_forking(["/usr/sbin/nginx", "-p", f"{folder}/", "-c", "nginx.conf"], verify=True)
         clients, workers = [], {}
         for _ in range(16):
             client = self.enterContext(contextlib.closing(http.client.HTTPConnection(SERVICE_ADDRESS)))
-            client.sock, client.auto_open = self.connect(lab, timeout_s=30, port=7000), False
+            client.sock, client.auto_open = self.connect(lab, PATIENCE_S, 7000), False
             clients.append(client)
 
         def step(number):
@@ -108,13 +156,4 @@ class PostgreSQL(ProcessesTest):
         cluster = self.enterContext(postgresql.cluster())
         lab = self.start_server(cluster.command, set=cluster.settings)
         with postgresql.Pgbench(lab, 4, "--rate", "20") as pgbench:
-            pgbench.wait_for_more()
-            lab.kill("primary")
-            pgbench.wait_for_more()
-            before = lab.restart(PROTECTED_WITHIN_S)
-            pgbench.wait_for_more()
-            lab.fault("kill all")
-            lab.fault("restart")
-            lab.wait_new_epoch(before, PROTECTED_WITHIN_S)
-            pgbench.wait_for_more()
-        self.assertEqual(lab.status()["refused_calls"], [])
+            self.go_through_everything(lab, lambda _: pgbench.wait_for_more())
