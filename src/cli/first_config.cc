@@ -170,8 +170,8 @@ std::string first_config(const Blanks& blanks, const std::string& machine,
                                                : "[overlay]\nrouters = " + value(blanks.routers);
   std::string volumes = blanks.volumes.empty() ? "# volumes = [\"/srv/cards\"]"
                                                : "volumes = " + value(blanks.volumes);
-  std::string processes =
-      fmt::format("{}max_processes = {}", blanks.max_processes > 1 ? "" : "# ", blanks.max_processes);
+  std::string processes = fmt::format("{}max_processes = {}", blanks.max_processes > 1 ? "" : "# ",
+                                      blanks.max_processes);
   std::string keeper =
       blanks.keeper.empty() ? "# keeper = \"198.18.2.1:7400\"" : "keeper = " + value(blanks.keeper);
   std::string storage =
@@ -180,7 +180,8 @@ std::string first_config(const Blanks& blanks, const std::string& machine,
                      "address"_a = value(blanks.address), "interface"_a = value(blanks.interface),
                      "gateway"_a = gateway, "overlay"_a = overlay, "link"_a = value(link_address),
                      "endpoints"_a = value(blanks.endpoints), "command"_a = value(blanks.command),
-                     "user"_a = value(blanks.user), "volumes"_a = volumes, "processes"_a = processes,
+                     "user"_a = value(blanks.user), "volumes"_a = volumes,
+                     "processes"_a = processes,
                      "both_hear"_a = blanks.both_hear ? "both_hear = true" : "# both_hear = false",
                      "timing"_a = timing_of(blanks), "storage"_a = storage, "keeper"_a = keeper);
 }

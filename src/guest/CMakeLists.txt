@@ -30,7 +30,7 @@ add_library(abreast-guest SHARED
   core/image.cc core/kernel.cc core/machine.cc core/processor.cc core/protection.cc core/refusals.cc
   core/gauges.cc core/log_output.cc core/resource_limits.cc core/timer.cc core/tracking.cc
   core/memory_use.cc core/scavenger.cc core/setbacks.cc core/surroundings.cc core/window.cc
-  core/process.cc core/slots.cc core/vessels.cc files/parcel.cc
+  core/process.cc core/slots.cc core/vessels.cc files/file_parcel.cc
   calls/processes/family.cc calls/processes/fork.cc calls/processes/shared_memory.cc
   threads/dispatcher.cc threads/futex.cc threads/long_call.cc threads/mutex_waits.cc threads/interest.cc threads/scheduler.cc
   threads/leases.cc calls/local.cc tcp/lease.cc

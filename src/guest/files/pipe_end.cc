@@ -65,7 +65,7 @@ long PipeEnd::read(Buffers& buffers, int flags) {
 void PipeEnd::pass_parcel(uint64_t read_to, Buffers& buffers, bool is_peek) {
   if (parcels_.empty() || parcels_.front().begin >= read_to) return;
   if (buffers.files == nullptr) buffers.files = &ParcelInCall::make();
-  Parcel& first = parcels_.front();
+  FileParcel& first = parcels_.front();
   if (!is_peek) parcels_.pop_front();
   buffers.files->parcel = is_peek ? first.copy() : &first;
 }
@@ -83,7 +83,7 @@ long PipeEnd::write(Buffers& buffers) {
   }
   size_t count = buffers.drain_to(peer_->unread_, room());
   if (count > 0 && buffers.files != nullptr && buffers.files->parcel != nullptr) {
-    Parcel& parcel = *std::exchange(buffers.files->parcel, nullptr);
+    FileParcel& parcel = *std::exchange(buffers.files->parcel, nullptr);
     parcel.end = peer_->bytes_read_ + peer_->unread_.size();
     parcel.begin = parcel.end - count;
     peer_->parcels_.push_back(parcel);

@@ -4,7 +4,7 @@
 
 #include "guest/core/buffer_pool.h"
 #include "guest/files/file.h"
-#include "guest/files/parcel.h"
+#include "guest/files/file_parcel.h"
 
 namespace abreast::guest {
 
@@ -55,7 +55,7 @@ class PipeEnd {
   bool has_lacked_room_ = false;
   int error_ = 0;
   uint64_t bytes_read_ = 0;
-  List<Parcel, &Parcel::link> parcels_;  // that go with the unread bytes
+  List<FileParcel, &FileParcel::link> parcels_;  // that go with the unread bytes
   Pool::Loan loan_;
   ChunkQueue unread_;
 };

@@ -7,7 +7,7 @@
 #include "guest/core/refusals.h"
 #include "guest/files/datagram_socket.h"
 #include "guest/files/descriptors.h"
-#include "guest/files/parcel.h"
+#include "guest/files/file_parcel.h"
 #include "guest/files/socket.h"
 #include "guest/files/waiting.h"
 #include "guest/signals/signals.h"

@@ -9,9 +9,9 @@
 namespace abreast::guest {
 
 // It counts as a descriptor of each of its files.
-class Parcel : public heap::Allocated {
+class FileParcel : public heap::Allocated {
  public:
-  Parcel* copy();
+  FileParcel* copy();
   // Lets go of the files, and deletes this. Those may be sockets that hold more parcels.
   void discard();
 
@@ -24,7 +24,7 @@ class Parcel : public heap::Allocated {
   friend class ParcelInCall;
   struct Item;
 
-  ~Parcel() = default;
+  ~FileParcel() = default;
   void add(File& file);
 
   Item* first_ = nullptr;
@@ -42,7 +42,7 @@ class ParcelInCall final : public KeptByCall, public heap::Allocated {
   // Into `room` bytes of it, as far as they and the descriptors last.
   void unpack(msghdr& message, size_t room, int flags);
 
-  Parcel* parcel = nullptr;
+  FileParcel* parcel = nullptr;
 
  private:
   void let_go() override;

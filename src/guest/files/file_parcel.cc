@@ -1,4 +1,4 @@
-#include "guest/files/parcel.h"
+#include "guest/files/file_parcel.h"
 
 #include "guest/core/refusals.h"
 #include "guest/core/resource_limits.h"
@@ -8,7 +8,7 @@
 
 namespace abreast::guest {
 
-struct Parcel::Item : heap::Allocated {
+struct FileParcel::Item : heap::Allocated {
   explicit Item(File& file) : kept{file} {}
 
   KeptOpen kept;
@@ -21,12 +21,12 @@ constexpr size_t kMaxFilesInParcel = 253;  // as on Linux
 
 size_t files_on_their_way = 0;
 // One at a time, or sockets within sockets could overflow the call stack.
-Immortal<List<Parcel, &Parcel::link>> discarded;
+Immortal<List<FileParcel, &FileParcel::link>> discarded;
 bool is_discarding = false;
 
 }  // namespace
 
-void Parcel::add(File& file) {
+void FileParcel::add(File& file) {
   ++noted(file).descriptor_count;
   ++files_on_their_way;
   Item* item = *last_ = new Item(file);
@@ -34,18 +34,18 @@ void Parcel::add(File& file) {
   kept_open->push_back(item->kept);
 }
 
-Parcel* Parcel::copy() {
-  auto* other = new Parcel;
+FileParcel* FileParcel::copy() {
+  auto* other = new FileParcel;
   for (const Item* item = first_; item != nullptr; item = item->next) other->add(item->kept.file);
   return other;
 }
 
-void Parcel::discard() {
+void FileParcel::discard() {
   link.unlink();
   discarded->push_back(*this);
   if (std::exchange(is_discarding, true)) return;
   while (!discarded->empty()) {
-    Parcel& parcel = discarded->front();
+    FileParcel& parcel = discarded->front();
     while (parcel.first_ != nullptr) {
       File& file = parcel.first_->kept.file;
       delete std::exchange(parcel.first_, parcel.first_->next);
@@ -80,7 +80,7 @@ long ParcelInCall::pack(const msghdr& message) {
       File* file = find_file(fd);
       if (file == nullptr) return -EBADF;
       if (files_on_their_way >= soft_limit(RLIMIT_NOFILE)) return -ETOOMANYREFS;
-      if (parcel == nullptr) parcel = new Parcel;
+      if (parcel == nullptr) parcel = new FileParcel;
       parcel->add(*file);
     }
     at += CMSG_ALIGN(header.cmsg_len);
@@ -92,7 +92,7 @@ void ParcelInCall::unpack(msghdr& message, size_t room, int flags) {
   if (parcel == nullptr) return;
   auto* control = static_cast<uint8_t*>(message.msg_control);
   size_t used = sizeof(cmsghdr);
-  const Parcel::Item* item = parcel->first_;
+  const FileParcel::Item* item = parcel->first_;
   for (; item != nullptr && control != nullptr && used + sizeof(int) <= room; item = item->next) {
     touch_for_writing(*reinterpret_cast<int*>(control + used));
     const auto fd = static_cast<int>(
@@ -108,7 +108,7 @@ void ParcelInCall::unpack(msghdr& message, size_t room, int flags) {
 }
 
 void ParcelInCall::let_go() {
-  Parcel* left = parcel;
+  FileParcel* left = parcel;
   delete this;
   if (left != nullptr) left->discard();
 }
