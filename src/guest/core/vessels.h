@@ -7,6 +7,8 @@
 // A vessel keeps nothing that the image needs, and is made when it is first given the baton. So an
 // image from a twin or a disk runs wherever a guest of one process does.
 //
+// What the runtime maps for itself after the start is in one vessel alone, so it must map nothing.
+//
 // The host finds their writes in the page tables of those that have run: io/dirty/vessel_scan.h.
 #pragma once
 

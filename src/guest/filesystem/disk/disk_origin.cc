@@ -162,11 +162,13 @@ FileVersion version_in(const struct stat& status) {
 }
 
 void DiskOrigin::start() {
+  ReadBlocks::start();
   rlimit limit{};
   or_die(kernel(SYS_getrlimit, RLIMIT_NOFILE, &limit), "read the limit on open files");
   limit.rlim_cur = limit.rlim_max;
   or_die(kernel(SYS_setrlimit, RLIMIT_NOFILE, &limit), "raise the limit on open files");
-  rlim_t spare = limit.rlim_cur - std::min(limit.rlim_cur, kRuntimesDescriptors);
+  const rlim_t own = kRuntimesDescriptors + (slots::are_several() ? slots::count : 0);
+  rlim_t spare = limit.rlim_cur - std::min(limit.rlim_cur, own);
   machine().usable_opened_files =
       std::clamp<size_t>(spare, kSlotsPerKey, machine().opened_files.size());
 }

@@ -8,9 +8,12 @@
 #include <utility>
 
 #include "guest/core/entropy.h"
+#include "guest/core/slots.h"
 
 namespace abreast::guest {
 namespace {
+
+constexpr uintptr_t kTagsAddress = 0x6100'0000'0000;
 
 // A larger file has larger blocks, so that entering its tags in the image stays quick.
 constexpr int64_t kPieceBytes = sizeof(Machine::file_block);
@@ -26,13 +29,25 @@ int64_t block_bytes_for(int64_t size) {
   return std::clamp(even, kPieceBytes, kMaxBlockBytes);
 }
 
+// A vessel has only what was mapped before it was made. So with those, each opened file has a room
+// of its own in one mapping, which is enough for a file of a TiB.
+constexpr size_t kRoomBytes = (size_t{1} << 40) / kMaxBlockBytes * sizeof(BlockTag);
+
+long map_tags(const OpenedFile& copy, size_t bytes) {
+  if (!slots::are_several()) {
+    return kernel(SYS_mmap, nullptr, bytes, kReadWrite, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE,
+                  -1, 0);
+  }
+  const size_t index = &copy - machine().opened_files.data();
+  return bytes <= kRoomBytes ? static_cast<long>(kTagsAddress + index * kRoomBytes) : -ENOMEM;
+}
+
 // Where this machine keeps its own tag of the block: zeros until it has one. Null without memory.
 BlockTag* own_tag(OpenedFile& copy, int64_t size, int64_t block) {
   OpenedFile::Blocks& blocks = copy.blocks;
   if (blocks.tags.empty()) {
     size_t count = size / block_bytes_for(size) + 1;
-    long address = kernel(SYS_mmap, nullptr, count * sizeof(BlockTag), kReadWrite,
-                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    const long address = map_tags(copy, count * sizeof(BlockTag));
     if (address < 0) return nullptr;
     blocks.tags = {reinterpret_cast<BlockTag*>(address), count};
   }
@@ -144,6 +159,13 @@ bool ReadBlocks::catch_up(OpenedFile& copy, int64_t size) const {
   return true;
 }
 
+void ReadBlocks::start() {
+  if (!slots::are_several()) return;
+  or_die(kernel(SYS_mmap, kTagsAddress, machine().opened_files.size() * kRoomBytes, kReadWrite,
+                MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0),
+         "map the runtime's own memory");
+}
+
 void ReadBlocks::clear() {
   tags_.clear();
   sum_ = 0;
@@ -152,7 +174,9 @@ void ReadBlocks::clear() {
 
 void ReadBlocks::forget(OpenedFile& copy) {
   std::span tags = std::exchange(copy.blocks, {}).tags;
-  if (!tags.empty()) kernel(SYS_munmap, tags.data(), tags.size_bytes());
+  if (tags.empty()) return;
+  if (!slots::are_several()) return void(kernel(SYS_munmap, tags.data(), tags.size_bytes()));
+  or_die(kernel(SYS_madvise, tags.data(), tags.size_bytes(), MADV_REMOVE), "forget a file's tags");
 }
 
 }  // namespace abreast::guest

@@ -19,6 +19,9 @@ namespace abreast::guest {
 // without that key have one tag with a chance of at most 2^-91.
 class ReadBlocks {
  public:
+  // Call once, before the server has run.
+  static void start();
+
   // These two return false if `copy` is known to differ. `size` is the file's.
 
   // Call before reading [from, to). It may take long, unless compare_more() has given 0.
