@@ -37,7 +37,10 @@ def cluster(scale: int = 1) -> Iterator[Cluster]:
 
         def run(program: str, *words: Any) -> None:
             command = [*AS_GUEST, programs / program, *map(str, words)]
-            subprocess.run(command, check=True, cwd=folder, stdout=subprocess.DEVNULL)
+            # To a file, since the server would hold a pipe open.
+            with open(Path(folder, "output"), "w+", encoding="utf-8") as output:
+                if subprocess.run(command, cwd=folder, stdout=output, stderr=output).returncode:
+                    raise LabError(f"{program} failed: {Path(output.name).read_text()}")
 
         run("initdb", "--no-sync", "--auth=trust", "--locale=C.UTF-8", "-U", "postgres", data)
         with open(data / "postgresql.conf", "a", encoding="utf-8") as file:

@@ -97,6 +97,11 @@ long sys_prctl(int operation, unsigned long argument) {
       return thread.timer_slack_ns;
     case PR_CAPBSET_READ:  // libcap counts the capabilities this way, as it is loaded
       return argument <= CAP_LAST_CAP ? 0 : -EINVAL;
+    case PR_GET_SECUREBITS:  // and libcap-ng tries these two
+      return 0;
+    case PR_CAP_AMBIENT:
+      if (argument == PR_CAP_AMBIENT_IS_SET || argument == PR_CAP_AMBIENT_CLEAR_ALL) return 0;
+      return refuse("prctl", "a guest has no capabilities", EPERM);
     case PR_SET_DUMPABLE:
       if (argument > 1) return -EINVAL;
       return this_process().dumpable = argument, 0;
