@@ -250,6 +250,8 @@ long dispatch(Frame& frame) {
     case SYS_setgid:
     case SYS_setresgid:
       return keep_identity(own_group(), {arguments, number == SYS_setgid ? 1U : 3U});
+    case SYS_setgroups:  // as on Linux, without the capability
+      return -EPERM;
 
     case SYS_getuid:
     case SYS_geteuid:
