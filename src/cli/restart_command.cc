@@ -185,8 +185,9 @@ void add_restart_command(CLI::App& app) {
   command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name");
   // This undoes a deploy whose build can't run. It is off because the files may name an older build
   // by oversight. journal/bug-642-a-deployed-flaw-had-no-way-back.md
-  command->add_flag("--as-configured", options->choices.as_configured,
-                    "Takes guest.command, environment, cores, logs and volumes from the files");
+  command->add_flag(
+      "--as-configured", options->choices.as_configured,
+      "Takes guest.command, environment, cores, max_processes, logs and volumes from the files");
   // This gets past a stored state that the server can't read, or that makes it crash. It is off
   // because it loses that state. journal/a-servers-own-bug-costs-no-more-than-on-linux.md
   command->add_flag("--drop-store", options->choices.drops_store,

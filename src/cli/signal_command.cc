@@ -22,8 +22,9 @@ constexpr Duration kTryAgainAfter = 200ms;
 // On SIGHUP, nginx drops each client that it accepts. A rehearsal finds that out too, but not with
 // a runtime of 0.1.0. In a fleet the machine's file need name no program.
 void refuse_to_reload_nginx(const config::Config& config, const admin::SignalOrder& order) {
-  if (config.guest.max_processes > 1) return;  // it may have a master, and the rehearsal will tell
   const nlohmann::json release = ask(config, "status").at("release");
+  // It may then have a master, and the rehearsal will tell.
+  if (release.value("max_processes", config.guest.max_processes) > 1) return;
   if (!release.contains("program") && config.guest.command.empty()) return;
   const config::Path program = release.contains("program")
                                    ? release.at("program").get<std::string>()

@@ -189,9 +189,9 @@ struct Guest {
   // threads then race, and 2.5% of answers miscompared. Raise it for a server that computes much
   // between its calls. journal/a-process-for-each-core.md
   size_t cores = 1;
-  // Over 1, the server may fork, as nginx does for its workers. It is off because each checkpoint
-  // then compares all of the guest's memory, and because deploys have not been tried with it. Raise
-  // it for a small server that can't do with one process. journal/processes-in-slots.md
+  // Over 1, the server may fork, as PostgreSQL must. It is off because each checkpoint then reads
+  // the page tables of the processes that have run, and because shared mappings are restricted.
+  // `abreast init` raises it for a server that starts a process. journal/processes-in-slots.md
   size_t max_processes = 1;
   // `native` shows the server this processor's newest features. That gain was not measured. It is
   // off because a machine without them could then never be its backup. Turn it on if all machines

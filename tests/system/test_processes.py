@@ -9,6 +9,7 @@ from pathlib import Path
 from lab import postgresql
 from lab.layout import SERVICE_ADDRESS, built
 from lab.single_faults import wait_steady
+from support import obliging
 from support.servers import ServerTest
 
 SETTINGS = ["guest.max_processes=32"]
@@ -125,6 +126,23 @@ class Forking(ProcessesTest):
         self.assert_nothing_was_missed(lab)
         lab.kill("primary")
         self.assertEqual(self.ask(stream)[:2], [2, 2])
+
+
+class Allowing(ProcessesTest):
+    def test_a_deploy_allows_processes_to_a_service_that_had_one_and_the_service_keeps_that(self):
+        lab = self.start_server(obliging.COMMAND, verify=True)
+        obliging.ask(self.connect(lab, PATIENCE_S), "open('/tmp/kept', 'w').write('x')")
+        file = Path(lab.layout.configuration(lab.status()["primary"]))
+        file.write_text(file.read_text().replace("[guest]\n", "[guest]\nmax_processes = 8\n"))
+        result = lab.deploy([], "--yes", "--timeout", "20")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        client = self.connect(lab, PATIENCE_S)
+
+        def step(number):
+            self.assertEqual(obliging.ask(client, "os.system('printf x >>/tmp/kept')"), 0)
+            self.assertEqual(obliging.ask(client, "len(open('/tmp/kept').read())"), number + 2)
+
+        self.go_through_everything(lab, step)
 
 
 class Nginx(ProcessesTest):

@@ -98,7 +98,8 @@ Json release_fields(const replica::Release& release) {
   if (release.id == 0) return {};
   return {{"id", fmt::format("{:016x}", release.id)},
           {"program", release.command.front()},
-          {"cores", release.cores}};
+          {"cores", release.cores},
+          {"max_processes", release.max_processes}};
 }
 
 Json limit_fields(const MachineStatus& machine) {

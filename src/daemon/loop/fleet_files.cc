@@ -35,7 +35,7 @@ void FleetFiles::read_service(const std::string& service) {
   std::vector<std::string> key = options.environment;
   key.insert(key.end(), {options.command.front(), options.runtime, options.folder});
   options.logs.clear();
-  options.cores = 1;
+  options.cores = options.max_processes = 1;
   servers_[key].options = std::move(options);
 }
 

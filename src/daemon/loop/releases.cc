@@ -13,7 +13,8 @@ replica::Release release_in(const config::Guest& guest) {
           .cores = guest.cores,
           .has_paths = true,
           .logs = {guest.logs.begin(), guest.logs.end()},
-          .volumes = {guest.volumes.begin(), guest.volumes.end()}};
+          .volumes = {guest.volumes.begin(), guest.volumes.end()},
+          .max_processes = guest.max_processes};
 }
 
 replica::Release release_as_configured(const config::Config& config) {
@@ -32,9 +33,12 @@ launch::GuestProcess::Options with_release(launch::GuestProcess::Options options
   if (release.id == 0 && release.command.empty()) return options;
   if (release.command.empty() || release.cores < 1 || release.cores > guest::kMaxCores)
     throw Error("The release has no command, or an impossible number of cores.");
+  if (release.max_processes < 1 || release.max_processes > guest::kMaxProcesses)
+    throw Error("The release has an impossible number of processes.");
   options.command = release.command;
   options.environment = release.environment;
   options.cores = release.cores;
+  options.max_processes = release.max_processes;
   if (!release.runtime.empty()) options.runtime = release.runtime;
   if (!release.has_paths) return options;
   options.logs.assign(release.logs.begin(), release.logs.end());

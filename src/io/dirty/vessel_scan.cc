@@ -21,7 +21,8 @@ using launch::Region;
 constexpr uint64_t kProtectSharedMemoryAsynchronously = 1 << 12 | 1 << 13 | 1 << 15;
 constexpr uint64_t kIsTracked = 1 << 0;
 constexpr uint64_t kIsMigrating = 1 << 4;
-constexpr size_t kRangesInScan = 512;  // the kernel gathers so many at a time
+constexpr Duration kRestBetweenScans = 20ms;  // unless a cut needs one
+constexpr size_t kRangesInScan = 512;         // the kernel gathers so many at a time
 // A page that stays unprotected is compared at each cut, which costs about a tenth of a fault.
 constexpr size_t kOpenPagesAlwaysAllowed = 32;
 
@@ -161,10 +162,15 @@ bool VesselScan::take_all(PageList& pages) {
   bool has_all = !std::exchange(has_missed_some_, false);
   has_all &= take_declared(pages);
   has_all &= scan_those_that_ran(pages);
+  taken_at_ = Clock::now();
   if (!has_all) return pages.resize(before), false;
   std::sort(pages.begin() + before, pages.end());
   pages.erase(std::unique(pages.begin() + before, pages.end()), pages.end());
   return true;
+}
+
+void VesselScan::take_some(PageList& pages) {
+  if (Clock::now() >= taken_at_ + kRestBetweenScans) has_missed_some_ = !take_all(pages);
 }
 
 bool VesselScan::scan_those_that_ran(PageList& pages) {
@@ -173,6 +179,7 @@ bool VesselScan::scan_those_that_ran(PageList& pages) {
     if (tables_.empty()) check_that_pages_stay_mapped();
     if (has_swap()) throw Error("This machine has swap.");
     const std::span turns = guest_.turns_of_vessels();
+    if (turns.front() == 0) throw Error("The guest's runtime is too old to fork.");
     tables_.resize(turns.size());
     for (size_t slot = 0; slot < turns.size(); ++slot) {
       const uint64_t count = turns[slot];

@@ -9,6 +9,7 @@
 
 #include <memory>
 
+#include "base/time.h"
 #include "io/dirty/existing_extents.h"
 #include "io/dirty/note_reader.h"
 #include "io/launch/guest_process.h"
@@ -27,8 +28,8 @@ class VesselScan {
   // Appends at least the pages that were written since the last call, but for the noted ones. The
   // guest may be running. Returns false if any page may have been written. Throws GuestGone.
   [[nodiscard]] bool take_all(PageList& pages);
-  // The same, but what it can't tell is left to the next call of that.
-  void take_some(PageList& pages) { has_missed_some_ = !take_all(pages); }
+  // The same if there has been no call for a while. What it can't tell is left to take_all().
+  void take_some(PageList& pages);
   // As NoteReader::take().
   void take_noted(PageList& pages, checkpoint::LineMasks& lines) { notes_.take(pages, lines); }
 
@@ -42,6 +43,7 @@ class VesselScan {
   NoteReader notes_;
   std::vector<std::unique_ptr<Tables>> tables_;  // by slot. Null until its vessel has run
   uint64_t declared_taken_;
+  Time taken_at_{};
   bool has_missed_some_ = false;
   bool has_failed_ = false;
 };

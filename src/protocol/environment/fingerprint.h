@@ -26,6 +26,7 @@ struct Release {
   bool has_paths = false;
   std::vector<std::string> logs;
   std::vector<std::string> volumes;
+  uint64_t max_processes = 1;
 
   bool can_stand_for(const Release& wanted) const;
   bool operator==(const Release&) const = default;

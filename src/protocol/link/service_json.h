@@ -8,7 +8,7 @@
 namespace abreast::replica {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Release, id, command, environment, cores, runtime,
-                                                has_paths, logs, volumes)
+                                                has_paths, logs, volumes, max_processes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Fingerprint, hashes, features_used,
                                                 features_offered, files, release, interface_used,
                                                 interfaces_offered)
