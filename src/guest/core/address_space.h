@@ -60,7 +60,7 @@ struct AddressSpace {
 };
 
 // By slot. Null until that has been used.
-inline std::array<AddressSpace*, kMaxProcesses> address_spaces;
+inline constinit std::array<AddressSpace*, kMaxProcesses> address_spaces{};
 inline AddressSpace* running_space = nullptr;
 
 // The one that is at hand. It is the running thread's, except in a batch's own work.

@@ -13,6 +13,7 @@
 
 #include "guest/core/window.h"
 
+// NOLINTNEXTLINE(bugprone-dynamic-static-initializers)
 extern "C" [[gnu::visibility("hidden")]] char __ehdr_start[], _end[];
 
 namespace abreast::guest::slots {
