@@ -201,7 +201,7 @@ void check_waits() {
   signal(SIGCHLD, SIG_DFL);
 
   const pid_t sleeper = start(sleep_for_ever);
-  const struct sigaction interrupting = {[](int) {}};
+  const struct sigaction interrupting = {{[](int) {}}};
   const itimerval soon{.it_value = {.tv_usec = 10'000}};
   ABREAST_CHECK(sigaction(SIGALRM, &interrupting, nullptr) == 0);
   ABREAST_CHECK(setitimer(ITIMER_REAL, &soon, nullptr) == 0 && fails(wait(nullptr), EINTR));
