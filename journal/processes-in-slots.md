@@ -11,7 +11,7 @@ The queues of turns are still the guest's, so twins run processes in the same or
 | question | options | chosen |
 |---|---|---|
 | Where does a process run? | One host process that switches its mappings: outside testing measured 197 to 785 µs a switch, against 4 to 21 for a futex. All in one address space: that can't `fork`. | Vessels. |
-| How are writes found? | Tracking each vessel is a redesign of the tracker. Comparing only from the first fork on would need the host to change its way in mid-run, on both machines and for each stored state. | A setting, off by default. With it the host compares from the start. It is in the fingerprint, and a guest that is handed an image with another value ends. |
+| When may a server fork? | Always: but shared mappings would then have one address in every guest, and the first process only a slot's addresses, which would break servers that run today. | By a setting, which `abreast init` writes if its trial of the server meets a fork. It is part of the release, so a deploy changes it, and an edited file alone keeps no machine out. [Writes are found by a scan](scanning-the-vessels-that-ran.md). |
 | How does the runtime reach a process that is not running? | Moving to its vessel costs two hand-overs, and loses the caller's buffer. | The *view*, a second mapping of the whole image. A byte's address there is the same in every vessel, so it also serves as a futex's key and as the scavenger's name for a page. Only truncating a file that another process has mapped privately visits a vessel. |
 | Where is shared memory? | At an address of each process's choice, which would change a vessel's table from addresses to pages, and tracking will need that fixed. | At one address for all. A file's piece is one `Mapping` that belongs to no process, and holds the file's bytes. Whatever needs a second address is refused by name. |
 | How do a process's other threads end? | Deleting them, as the trial did in effect, would leak what their stacks hold: interests, counts of descriptors, waits for mutexes. | As on Linux: each has a `SIGKILL` pending, unwinds its call, and ends on its way out. The last takes the process apart. |
@@ -26,31 +26,20 @@ Smaller things that a second process broke, and that the trial had shown or that
 - The watchdog's timers count one vessel's time. So a hand-over also takes the turn away once a batch has lasted 100 ms.
 - A child's crash counts as a setback, so that it is not copied over a twin whose child is well.
 
+## What failed
+
+- **A child's `execve` of a large program gave `EFAULT`.** The runtime mapped memory for the tags of a machine's file when it first needed them, and so only one vessel had it. A search for all that the runtime maps or sets after the start found nothing else. The tags now have rooms in one mapping that is made at the start.
+- A child that had lowered `RLIMIT_NOFILE` left that limit to the first process, since the guest goes on as that one after an end, and so saw no switch.
+- The class for files in passage had the name of a structure of the leases. Only the linker's optimizer noticed.
+- gunicorn's workers died of `ENOSYS` from `setgroups`, where they expect `EPERM`.
+
 ## Results
 
-Each of these ran once, on a machine with a load average of about 80. They show that it works, and not how fast.
-
-| trial | outcome |
-|---|---|
-| [nginx](../tests/system/test_processes.py) as a daemon with four workers, and 16 connections. Forced checkpoints, two kills of the primary, two joins and a cut of all power, with `--verify` and `--inject all` | Each connection kept its worker, and its count of requests had no gap. No image differed, and no call was refused. |
-| The same with a server that forks for each client, and counts in shared memory | No gap, with a fork at each step. |
-| [`processes_test`](../tests/guest/processes_test.cc): 20 checks that also run on Linux, and 10 tests of twins, limits and refusals | 27 of 30 passed at the first run. The three others are below. |
-| PostgreSQL 15 with its default shared memory, in a volume, through a kill and a cut of all power | It started, forked backends, and answered a query afterwards. pgbench never ran, since the trial named no database, so **no transaction was checked.** One `prctl` was refused twice. Answers waited 252 ms for a checkpoint at the median, with `--verify`. |
-
-The three failures are mended in the code, but **the mends have only been built, and not run:**
-
-- `settings` found a bug. A child that had lowered `RLIMIT_NOFILE` left that limit to the first process, since the guest goes on as that one after an end, and so saw no switch.
-- `descriptors` passed, but the test didn't expect the advice about a listener on loopback.
-- `programs` failed on Linux, by a mistake in its line of Python. So **a child's `execve`, `posix_spawn` and `leave_borrowed_space()` have never run in a guest.**
-
-The first run of the two system tests also failed, at the power cut, because their labs had no storage.
+Each of [the servers that were tried](../docs/processes.md#servers-that-were-tried) ran once, on two crowded cores, with six connections and a few dozen requests. They show that it works, and not how fast. No image differed, and no call was refused.
 
 ## What is left
 
-- **The older tests have not run on this change,** though it touches the scheduler, signals, memory and Unix sockets of every guest. Nor have the states of earlier runtimes, clang-tidy or the main load.
-  With one process a switch of threads has one more comparison, and a cut loads FS twice more.
-- **Tracking.** Until each vessel's writes are tracked, a checkpoint costs what exists, and not what was written.
-- A fork of over 64 MiB stops every process while it copies, and not only its own. Slots are copied by `pwrite`, without comparing first: that would save dirty pages only once those are tracked.
+- A fork of over 64 MiB stops every process while it copies, and not only its own. Each child has its own copy of an executed program's code.
 - A vessel's page tables are not freed when its process ends, and a backup makes a vessel only when that first runs.
-- Deploys, rehearsals, revival, the doctor and the status's table of limits know nothing of processes. The rule on crashes has no test in a pair.
+- The status's table of limits has no row for processes. Revival has not been tried with several.
 - Priority-inheriting futexes, and `EPOLLEXCLUSIVE`, without which each connection wakes every worker.

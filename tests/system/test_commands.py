@@ -131,6 +131,16 @@ class Files(CommandTest):
         self.assert_says(self.init("a", options=["--client", client], command=server), 0, "/etc .* can't be a volume")
         self.assertEqual(tomllib.loads((self.out / "a/abreast.toml").read_text())["guest"]["volumes"], [str(rates)])
 
+    def test_init_allows_processes_only_to_a_server_that_starts_one(self):
+        def written():
+            return tomllib.loads((self.out / "a/abreast.toml").read_text())["guest"].get("max_processes")
+
+        self.assert_says(self.init("a", command=[built("tests/forking_server")]), 0, "starts processes")
+        self.assertEqual(written(), 256)
+        shutil.rmtree(self.out)
+        self.assertEqual(self.init("a", command=[built("tests/drawing_server")]).returncode, 0)
+        self.assertIsNone(written())
+
     def give_tpm(self):
         """systemd's own sealing, with a secret in a file in the place of the chip."""
         tools = Path(self.enterContext(tempfile.TemporaryDirectory()))
