@@ -36,7 +36,7 @@ def cluster(scale: int = 1) -> Iterator[Cluster]:
         data = Path(folder, "data")
 
         def run(program: str, *words: Any) -> None:
-            command = [*AS_GUEST, programs / program, *map(str, words)]
+            command = [*AS_GUEST, str(programs / program), *map(str, words)]
             # To a file, since the server would hold a pipe open.
             with open(Path(folder, "output"), "w+", encoding="utf-8") as output:
                 if subprocess.run(command, cwd=folder, stdout=output, stderr=output).returncode:
