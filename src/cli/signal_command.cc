@@ -24,7 +24,9 @@ constexpr Duration kTryAgainAfter = 200ms;
 void refuse_to_reload_nginx(const config::Config& config, const admin::SignalOrder& order) {
   const nlohmann::json release = ask(config, "status").at("release");
   // It may then have a master, and the rehearsal will tell.
-  if (release.value("max_processes", config.guest.max_processes) > 1) return;
+  if (release.contains("max_processes") ? release.at("max_processes") > 1
+                                        : config.guest.max_processes > 1)
+    return;
   if (!release.contains("program") && config.guest.command.empty()) return;
   const config::Path program = release.contains("program")
                                    ? release.at("program").get<std::string>()
