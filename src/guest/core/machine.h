@@ -3,6 +3,8 @@
 // Vessels share one, but for its start: see vessels.h.
 #pragma once
 
+#include <sched.h>
+
 #include <array>
 #include <bitset>
 #include <cstdint>
@@ -111,6 +113,8 @@ struct Machine {
     size_t slot;  // these three say who is to have it next, and what that one goes on with
     SuspendedStack* const* stack;
     uintptr_t local_storage;
+    bool has_processors;
+    cpu_set_t processors;  // on which the guest may run
   };
 
   // Each vessel's own.

@@ -43,6 +43,31 @@ bool fork_vessel() {
   return or_die(kernel(SYS_clone, flags), "start a process for one of the server's") == 0;
 }
 
+// Linux would wake it on an idle processor, which takes long to start and has nothing in its
+// caches, though this one is about to be free. It may move again once it runs: see take_baton().
+void give_baton(size_t slot) {
+  Machine::Baton& baton = machine().baton;
+  unsigned processor = 0;
+  cpu_set_t only_this{};
+  baton.has_processors = kernel(SYS_getcpu, &processor, nullptr) == 0 &&
+                         kernel(SYS_sched_getaffinity, 0, sizeof only_this, &baton.processors) > 0;
+  if (baton.has_processors) {
+    CPU_SET(processor, &only_this);
+    kernel(SYS_sched_setaffinity, control().vessels.pids[slot].load(), sizeof only_this,
+           &only_this);
+  }
+  baton.is_given[slot] = 1;
+  kernel(SYS_futex, &baton.is_given[slot], FUTEX_WAKE, 1);
+}
+
+void take_baton() {
+  Machine::Baton& baton = machine().baton;
+  std::atomic<uint32_t>& own = baton.is_given[machine().slot];
+  while (own.exchange(0) == 0) kernel(SYS_futex, &own, FUTEX_WAIT, 0, nullptr);
+  if (baton.has_processors)
+    kernel(SYS_sched_setaffinity, 0, sizeof baton.processors, &baton.processors);
+}
+
 // Runs on each vessel's own stack. From giving the baton to getting it, it leaves the image alone.
 [[noreturn]] void pass_baton() {
   Machine::Baton& baton = machine().baton;
@@ -50,14 +75,14 @@ bool fork_vessel() {
     const size_t next = baton.slot;
     machine().is_asleep = true;
     ++own_turns();
-    if (!std::exchange(baton.has_vessel[next], true) && fork_vessel()) {
+    if (std::exchange(baton.has_vessel[next], true)) {
+      give_baton(next);
+      take_baton();
+    } else if (fork_vessel()) {
       become_vessel(next);
     } else {
-      baton.is_given[next] = 1;
-      kernel(SYS_futex, &baton.is_given[next], FUTEX_WAKE, 1);
+      take_baton();
     }
-    std::atomic<uint32_t>& own = baton.is_given[machine().slot];
-    while (own.exchange(0) == 0) kernel(SYS_futex, &own, FUTEX_WAIT, 0, nullptr);
     ++own_turns();
     machine().is_asleep = false;
     cores::load_local_storage(baton.local_storage);
