@@ -21,8 +21,9 @@ using launch::Region;
 constexpr uint64_t kProtectSharedMemoryAsynchronously = 1 << 12 | 1 << 13 | 1 << 15;
 constexpr uint64_t kIsTracked = 1 << 0;
 constexpr uint64_t kIsMigrating = 1 << 4;
-constexpr Duration kRestBetweenScans = 20ms;  // unless a cut needs one
-constexpr size_t kRangesInScan = 512;         // the kernel gathers so many at a time
+constexpr Duration kRestBetweenScans = 200ms;  // of one vessel, unless a cut needs it
+constexpr size_t kPagesLikeAScan = 150;        // as ThreadPool weighs its jobs
+constexpr size_t kRangesInScan = 512;          // the kernel gathers so many at a time
 // A page that stays unprotected is compared at each cut, which costs about a tenth of a fault.
 constexpr size_t kOpenPagesAlwaysAllowed = 32;
 
@@ -110,6 +111,7 @@ class VesselScan::Tables {
   }
 
   uint64_t turns_at_last_scan = 0;
+  Time scanned_at{};
 
  private:
   void find_unprotected(bool protects, PageList& pages) const {
@@ -157,38 +159,54 @@ VesselScan::VesselScan(const launch::GuestProcess& guest)
 
 VesselScan::~VesselScan() = default;
 
-bool VesselScan::take_all(PageList& pages) {
+bool VesselScan::take(PageList& pages, Scope scope) {
   const auto before = static_cast<ptrdiff_t>(pages.size());
   bool has_all = !std::exchange(has_missed_some_, false);
   has_all &= take_declared(pages);
-  has_all &= scan_those_that_ran(pages);
-  taken_at_ = Clock::now();
+  has_all &= scan_those_that_ran(pages, scope);
   if (!has_all) return pages.resize(before), false;
   std::sort(pages.begin() + before, pages.end());
   pages.erase(std::unique(pages.begin() + before, pages.end()), pages.end());
   return true;
 }
 
-void VesselScan::take_some(PageList& pages) {
-  if (Clock::now() >= taken_at_ + kRestBetweenScans) has_missed_some_ = !take_all(pages);
+std::vector<size_t> VesselScan::slots_to_scan(Scope scope) {
+  const std::span turns = guest_.turns_of_vessels();
+  if (turns.front() == 0) throw Error("The guest's runtime is too old to fork.");
+  tables_.resize(turns.size());
+  std::vector<size_t> slots;
+  for (size_t slot = 0; slot < turns.size(); ++slot) {
+    const uint64_t count = turns[slot];
+    if (count != (tables_[slot] ? tables_[slot]->turns_at_last_scan : 0) || count % 2 != 0)
+      slots.push_back(slot);
+  }
+  if (scope == Scope::kAll || slots.empty()) return slots;
+  auto scanned_at = [&](size_t slot) { return tables_[slot] ? tables_[slot]->scanned_at : Time{}; };
+  const size_t stalest = std::ranges::min(slots, {}, scanned_at);
+  if (Clock::now() < scanned_at(stalest) + kRestBetweenScans) return {};
+  return {stalest};
 }
 
-bool VesselScan::scan_those_that_ran(PageList& pages) {
+void VesselScan::scan(size_t slot, PageList& pages) {
+  const uint64_t count = guest_.turns_of_vessels()[slot];  // first, since the vessel may be running
+  if (!tables_[slot]) tables_[slot] = std::make_unique<Tables>(guest_, slot);
+  tables_[slot]->scan(pages);
+  tables_[slot]->turns_at_last_scan = count;
+  tables_[slot]->scanned_at = Clock::now();
+}
+
+bool VesselScan::scan_those_that_ran(PageList& pages, Scope scope) {
   if (has_failed_) return false;
   try {
     if (tables_.empty()) check_that_pages_stay_mapped();
     if (has_swap()) throw Error("This machine has swap.");
-    const std::span turns = guest_.turns_of_vessels();
-    if (turns.front() == 0) throw Error("The guest's runtime is too old to fork.");
-    tables_.resize(turns.size());
-    for (size_t slot = 0; slot < turns.size(); ++slot) {
-      const uint64_t count = turns[slot];
-      std::unique_ptr<Tables>& tables = tables_[slot];
-      if (count == (tables ? tables->turns_at_last_scan : 0) && count % 2 == 0) continue;
-      if (!tables) tables = std::make_unique<Tables>(guest_, slot);
-      tables->scan(pages);
-      tables->turns_at_last_scan = count;
-    }
+    const std::vector<size_t> slots = slots_to_scan(scope);
+    std::vector<PageList> found(slots.size());
+    std::atomic<size_t> taken = 0;
+    pool_.run(slots.size() * kPagesLikeAScan, [&](checkpoint::Share) {
+      for (size_t job = taken++; job < slots.size(); job = taken++) scan(slots[job], found[job]);
+    });
+    for (const PageList& own : found) pages.insert(pages.end(), own.begin(), own.end());
     return true;
   } catch (const Shortage&) {  // The next cut tries again.
     return false;

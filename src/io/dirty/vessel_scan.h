@@ -9,9 +9,9 @@
 
 #include <memory>
 
-#include "base/time.h"
 #include "io/dirty/existing_extents.h"
 #include "io/dirty/note_reader.h"
+#include "io/dirty/thread_pool.h"
 #include "io/launch/guest_process.h"
 
 namespace abreast::dirty {
@@ -27,23 +27,28 @@ class VesselScan {
 
   // Appends at least the pages that were written since the last call, but for the noted ones. The
   // guest may be running. Returns false if any page may have been written. Throws GuestGone.
-  [[nodiscard]] bool take_all(PageList& pages);
-  // The same if there has been no call for a while. What it can't tell is left to take_all().
-  void take_some(PageList& pages);
+  [[nodiscard]] bool take_all(PageList& pages) { return take(pages, Scope::kAll); }
+  // The same for one vessel at most. What it can't tell is left to take_all().
+  void take_some(PageList& pages) { has_missed_some_ = !take(pages, Scope::kStalest); }
   // As NoteReader::take().
   void take_noted(PageList& pages, checkpoint::LineMasks& lines) { notes_.take(pages, lines); }
 
  private:
   class Tables;
+  enum class Scope { kAll, kStalest };
 
-  [[nodiscard]] bool scan_those_that_ran(PageList& pages);
+  [[nodiscard]] bool take(PageList& pages, Scope scope);
+  std::vector<size_t> slots_to_scan(Scope scope);
+  // Several threads may call it at once, for different slots.
+  void scan(size_t slot, PageList& pages);
+  [[nodiscard]] bool scan_those_that_ran(PageList& pages, Scope scope);
   [[nodiscard]] bool take_declared(PageList& pages);
 
   const launch::GuestProcess& guest_;
   NoteReader notes_;
   std::vector<std::unique_ptr<Tables>> tables_;  // by slot. Null until its vessel has run
   uint64_t declared_taken_;
-  Time taken_at_{};
+  ThreadPool pool_{/*spin=*/1us};
   bool has_missed_some_ = false;
   bool has_failed_ = false;
 };
