@@ -37,6 +37,9 @@ Smaller things that a second process broke, and that the trial had shown or that
 
 Each of [the servers that were tried](../docs/processes.md#servers-that-were-tried) ran once, on two crowded cores, with six connections and a few dozen requests. They show that it works, and not how fast. No image differed, and no call was refused.
 
+**Passing the baton on the same processor** took pgbench (50 clients, scale 10, `--mode solo`) from 341, 339 and 320 transactions a second to 581, 987 and 676. The runs alternated, on ten cores that compilers shared, with 0.2 to 4.2 s stolen from the whole machine in each.
+A plain futex woke the next vessel on an idle processor, with cold caches.
+
 ## What is left
 
 - A fork of over 64 MiB stops every process while it copies, and not only its own. Each child has its own copy of an executed program's code.

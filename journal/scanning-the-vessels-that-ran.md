@@ -15,4 +15,7 @@ So the host registers a vessel at the first checkpoint after its birth, and lear
 - A fork writes the child by `copy_file_range`, and declares what it wrote. Stores would leave the parent with page tables for every child, and the first vessel is scanned at each cut, since the guest parks there.
 - A page that Linux unmaps takes the sign of its write with it. That happens with swap, and as huge pages of shared memory are made or split. On such machines the whole image is compared, and the scrubber stays as a second check.
 
+At first every vessel that had run was scanned each 20 ms between cuts. Under pgbench with 50 clients that took over 80% of each image thread, and the pair slowed its guest for it. Now one vessel is scanned at a time, each at most every 200 ms, and a cut shares its scans among four threads.
+The slowing went, but the rate did not rise on the crowded machine where this was tried (222 a second, and then 192).
+
 Only `--verify` and the tests of [test_processes.py](../tests/system/test_processes.py) show that it misses nothing. What it gains by itself, against comparing everything, has not been timed.
