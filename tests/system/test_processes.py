@@ -170,6 +170,8 @@ class Nginx(ProcessesTest):
 
 
 class PostgreSQL(ProcessesTest):
+    cores = 4
+
     def test_it_keeps_each_confirmed_transaction_and_its_clients(self):
         cluster = self.enterContext(postgresql.cluster())
         lab = self.start_server(cluster.command, set=cluster.settings)
