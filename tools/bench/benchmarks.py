@@ -30,9 +30,9 @@ CHURNING = PROTECTED | {"p99_ms": 5}
 CHURNING_RESYNC = {"p99_ms": 25, "copy_p99": 25, "epoch_changes": 1}
 AGREEING = {"hw_share": 0}
 MANY = {"connections": 100_000}
-EIGHT_CORES = {"threads": 8, "cores": 8}
+TWELVE_CORES = {"threads": 12, "cores": 12}
 SALE_CARDS = {"cards": 67_108_864, "fill": True, "set": ["guest.memory_mib=20480"]}
-SALE_LAB = FAR | EIGHT_CORES | SALE_CARDS | {"work": 32}
+SALE_LAB = FAR | TWELVE_CORES | SALE_CARDS | {"work": 32}
 SALE_LOAD = MANY | {"rate": 150_000}
 HALF_MILLION = {"rate": 500_000, "workers": 8}
 # These end beyond what the pair can carry, where a long wait is the clients' own queueing.
@@ -140,7 +140,7 @@ BENCHMARKS = {
         "the same, with the primary killed", faults.in_turn("kill primary"), FOUR_CORES, HALF_MILLION
     ),
     "sale": Benchmark(
-        "100,000 connections, 150,000 requests/s of 45 µs each, 16 GiB, eight cores, 2 ms apart",
+        "100,000 connections, 150,000 requests/s of 45 µs each, 16 GiB, twelve cores, 2 ms apart",
         racing,
         SALE_LAB,
         SALE_LOAD,

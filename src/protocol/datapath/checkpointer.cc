@@ -67,8 +67,10 @@ Time Checkpointer::advance() {
 
 // Behind a backup or a link that is slow, more checkpoints would only make a queue.
 bool Checkpointer::may_overlap() const {
-  return for_disks_ && batcher_.mirroring() && cut_.may_stay_aside != 0 &&
-         unconfirmed_.size() < tuning::kMostCheckpointsInFlight &&
+  const bool holds_up_no_twin =
+      twin_rests() ? !batcher_.backup_has_input()
+                   : for_disks_ && batcher_.mirroring() && cut_.may_stay_aside != 0;
+  return holds_up_no_twin && unconfirmed_.size() < tuning::kMostCheckpointsInFlight &&
          clocks_.now < unconfirmed_.front().cut_at + peer_.round_trip().recent() -
                            peer_.round_trip().queueing() + tuning::kConfirmationIsLateAfter;
 }

@@ -5,8 +5,8 @@
 //   capture    the rest of the image is copied, and the primary's guest runs on
 //   confirm    the backup has it all, and releases what came before the cut
 //
-// Checkpoints that the disks want overlap: the next begins once the last is captured, and several
-// may await their confirmations.
+// Checkpoints overlap if the disks want them, or while the twin rests: the next begins once the
+// last is captured, and several may await their confirmations.
 #pragma once
 
 #include <deque>

@@ -6,7 +6,7 @@
 namespace abreast::replica {
 
 bool Installer::expects(uint64_t checkpoint) const {
-  const size_t most_in_flight = last_may_stay_aside_ ? tuning::kMostCheckpointsInFlight : 1;
+  const size_t most_in_flight = next_may_overlap_ ? tuning::kMostCheckpointsInFlight : 1;
   return checkpoint == last_cut() + 1 && checkpoint <= confirmed_ + most_in_flight;
 }
 
@@ -23,7 +23,7 @@ bool Installer::add(const Offsets& part) {
 
 void Installer::on_cut(const Cut& cut) {
   ahead_.push_back({cut, std::exchange(offsets_, {})});
-  last_may_stay_aside_ = cut.may_stay_aside != 0 && confirmed_ > 0;
+  next_may_overlap_ = (cut.may_stay_aside != 0 || cut.twin_rests != 0) && confirmed_ > 0;
 }
 
 bool Installer::on_arrived(uint64_t checkpoint) {

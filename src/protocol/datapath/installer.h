@@ -3,7 +3,8 @@
 // the guest touched.
 //
 // One that is kept aside holds up neither the guest nor the next checkpoint: the guest passes its
-// cut, and the store takes it whenever its memory has come. They are confirmed in order.
+// cut, and the store takes it whenever its memory has come. Nor does one from which the guest rests
+// hold up the next. They are confirmed in order.
 #pragma once
 
 #include <deque>
@@ -77,7 +78,7 @@ class Installer {
   uint64_t passed_ = confirmed_;           // or installed
   std::deque<Checkpoint> ahead_;           // whose cuts have come, and have yet to be passed
   std::vector<lockstep::Offset> offsets_;  // of the one after those
-  bool last_may_stay_aside_ = false;
+  bool next_may_overlap_ = false;
   uint8_t guest_rests_ = 0;
   // How the primary's differ from those of the last install.
   lockstep::Rewriter::Table offsets_aside_ = guest_.rewriter().empty_table();
