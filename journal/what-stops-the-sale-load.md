@@ -81,7 +81,7 @@ A capture of 200 hot pages and the last round's lines should take 0.5 ms, so cut
 | Nothing is compressed or deferred while the twin rests. | zstd had about 40% of the image's samples at each end. Comparing and sending took 6.0 µs a request at 80,000 with it, and 2.9 at 110,000 without. | Yes |
 | The scrubber reads one core's page tables in each lap. | A slice took as many times longer as there are cores. Its share of the thread did not visibly fall. | Yes |
 | A guest that is always busy puts off waking its twin. | By reasoning: it would take seconds to catch up. | Yes |
-| Checkpoints overlap while the twin rests, with rounds on the way to the cut. | The guest can't afford cuts so often anyway. And 10 of the first 100 simulated storms found the backup's image wrong, which was not traced. | No |
+| Checkpoints overlap while the twin rests, with rounds on the way to the cut. | The guest can't afford cuts so often anyway. And 10 of the first 100 simulated storms found the backup's image wrong, which was [traced later](checkpoints-overlap-while-the-twin-rests.md#the-wrong-images). | No |
 | A twin that was woken gives up after fewer miscompares. | It missed its own test's bound. | No |
 
 No change was timed by itself, and the build that was kept differs from the one in the table by the last two rows and the publishing of notes.
