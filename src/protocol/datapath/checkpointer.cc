@@ -60,7 +60,9 @@ Time Checkpointer::advance() {
   step_ = Step::kPreparing;
   began_at_ = clocks_.now;
   forced_ = settings_.mode == Mode::kLockstep && !for_disks_;
-  if (forced_) spaced_until_ = std::max(spaced_until_, began_at_) + settings_.checkpoint_spacing;
+  // Those of a rest have a spacing of their own, and must leave no debt for the twin that wakes.
+  if (forced_ && !twin_rests())
+    spaced_until_ = std::max(spaced_until_, began_at_) + settings_.checkpoint_spacing;
   image_.prepare_cut();
   return Time::max();
 }
