@@ -1,5 +1,7 @@
 # Work that waits beside these files
 
+**All four have since been merged.**
+
 Keepers passed the gate's run but for five causes, which were then fixed. Work that came after that run was not merged, since it could not be given another. It is in the history, as further parents of the merge "Keep later work in the history".
 That merge changed no file, so a plain merge brings nothing back. Cherry-pick each parent's own commits, in this order. Each has journal entries that say what has run.
 
