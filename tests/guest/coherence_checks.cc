@@ -374,8 +374,11 @@ void check_holes() {
   constexpr off_t kMiddle = kPages / 2 * kPage;
   int fd = memfd_create("sparse", 0);
   ABREAST_CHECK(ftruncate(fd, kPages * kPage) == 0 && status_of(fd).st_blocks == 0);
-  put_at(fd, kMiddle - 1, "ab");
   char* first = map(fd, kPages, kReadWrite, MAP_SHARED);
+  first[kMiddle] = 'b';
+  ABREAST_CHECK(status_of(fd).st_blocks > 0 && munmap(first, kPages * kPage) == 0);
+  put_at(fd, kMiddle - 1, "ab");
+  first = map(fd, kPages, kReadWrite, MAP_SHARED);
   ABREAST_CHECK(first[kMiddle - 1] == 'a' && first[kMiddle] == 'b' && first[kMiddle / 2] == 0);
   first[5 * kPage] = 'c';
   first[kMiddle - 1] = 0;

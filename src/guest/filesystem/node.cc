@@ -178,7 +178,11 @@ void Node::describe(struct stat& status) const {
   }
   status.st_nlink = links_;
   status.st_size = size();
-  status.st_blocks = contents_.allocated_bytes(0, size()) / kStatBlockBytes;
+  // Twins could not agree on how much a mapping holds. But tar doesn't read a file without blocks.
+  const bool may_hold_more = size() > 0 && is_mapped();
+  status.st_blocks =
+      std::max<size_t>(contents_.allocated_bytes(0, size()), may_hold_more ? kPageBytes : 0) /
+      kStatBlockBytes;
 }
 
 void Node::refresh(const struct stat& status) {
