@@ -35,6 +35,8 @@ enum class Tag : uint16_t {
   kKeptFiles = 16,
   kKeptContents = 17,
   kKeptPages = 18,
+  kSharedSegment = 19,
+  kSharedData = 20,
 };
 
 struct Header {
@@ -235,6 +237,23 @@ struct KeptFiles {
   static constexpr Tag kTag = Tag::kKeptFiles;
   uint64_t address = 0;
   uint64_t bytes = 0;
+};
+
+// One of System V's that has not been removed. Its data follows, but for pages of zeros.
+struct SharedSegment {
+  static constexpr Tag kTag = Tag::kSharedSegment;
+  int32_t id = 0;
+  int32_t key = 0;
+  uint64_t bytes = 0;
+  uint64_t mode = 0;
+  int64_t attached_s = 0;
+  int64_t detached_s = 0;
+  int64_t changed_s = 0;
+};
+
+struct SharedData {
+  static constexpr Tag kTag = Tag::kSharedData;
+  uint64_t offset = 0;
 };
 
 // These two follow a file's name. The tail is its pieces' addresses: see filesystem/contents.h.

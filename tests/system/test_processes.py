@@ -14,6 +14,14 @@ from support.servers import ServerTest
 
 SETTINGS = ["guest.max_processes=32"]
 PATIENCE_S = 60
+ATTACHING = """
+import ctypes
+if "counter" not in globals():
+    libc = ctypes.CDLL(None)
+    libc.shmat.restype = ctypes.c_void_p
+    counter = ctypes.c_int.from_address(libc.shmat(libc.shmget(77, 100_000, 0o1600), None, 0) + 99_996)
+counter.value += 1
+"""
 # It becomes a daemon, with a master and workers, as it does unless it is told otherwise.
 NGINX = """
 worker_processes 4;
@@ -126,6 +134,27 @@ class Forking(ProcessesTest):
         self.assert_nothing_was_missed(lab)
         lab.kill("primary")
         self.assertEqual(self.ask(stream)[:2], [2, 2])
+
+
+class SystemV(ProcessesTest):
+    def test_a_segment_outlasts_a_restart_and_a_deploy(self):
+        lab = self.start_forking(obliging.COMMAND)
+
+        def count():
+            client = self.connect(lab, PATIENCE_S)
+            self.assertIsNone(obliging.ask(client, f"exec({ATTACHING!r}, globals())"))
+            return obliging.ask(client, "counter.value")
+
+        self.assertEqual([count(), count()], [1, 2])
+        lab.output_of("b", "restart", "--yes")
+        lab.wait_protected(PATIENCE_S)
+        self.assertEqual(count(), 3)
+        result = lab.deploy([], "--yes", "--timeout", "20")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual(count(), 4)
+        lab.wait_protected(PATIENCE_S)
+        lab.kill("primary")
+        self.assertEqual(count(), 5)
 
 
 class Allowing(ProcessesTest):

@@ -4,7 +4,6 @@
 
 #include <tuple>
 
-#include "guest/calls/processes/shared_memory.h"
 #include "guest/core/address_space.h"
 #include "guest/core/cores.h"
 #include "guest/core/gauges.h"
@@ -22,6 +21,7 @@
 #include "guest/files/descriptors.h"
 #include "guest/files/waiting.h"
 #include "guest/filesystem/file_mappings.h"
+#include "guest/filesystem/shared_memory.h"
 #include "guest/filesystem/stored_file.h"
 #include "guest/threads/long_call.h"
 

@@ -2,12 +2,12 @@
 
 #include <sys/mman.h>
 
-#include "guest/calls/processes/shared_memory.h"
 #include "guest/core/kernel.h"
 #include "guest/core/resource_limits.h"
 #include "guest/core/slots.h"
 #include "guest/core/window.h"
 #include "guest/filesystem/file_mappings.h"
+#include "guest/filesystem/shared_memory.h"
 
 namespace abreast::guest {
 namespace {

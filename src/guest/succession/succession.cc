@@ -6,6 +6,7 @@
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/hand_over.h"
+#include "guest/filesystem/shared_memory.h"
 #include "guest/signals/signals.h"
 #include "guest/succession/descriptor_store.h"
 #include "guest/succession/memory_files.h"
@@ -95,6 +96,7 @@ void write_store(state::Writer& writer, bool with_connections) {
     memory_files::write(static_cast<StoredFile&>(stored.file), writer);
     writer.add_named(holder, stored.name);
   });
+  shared_memory::write_segments(writer);
 }
 
 void take_limit(const state::Record& record) {
@@ -144,6 +146,9 @@ bool take(const state::Record& record) {
     case Tag::kFileData:
     case Tag::kKeptMemory:
       return memory_files::restore_part(*latest_file, record), true;
+    case Tag::kSharedSegment:
+    case Tag::kSharedData:
+      return shared_memory::restore_segment(record), true;
     case Tag::kHolder:
       return take_holder(record), true;
     default:

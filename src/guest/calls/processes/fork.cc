@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include "guest/calls/memory.h"
-#include "guest/calls/processes/shared_memory.h"
 #include "guest/core/address_space.h"
 #include "guest/core/gauges.h"
 #include "guest/core/memory_use.h"
@@ -13,6 +12,7 @@
 #include "guest/core/vessels.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/file_mappings.h"
+#include "guest/filesystem/shared_memory.h"
 #include "guest/signals/signals.h"
 #include "guest/threads/bad_pointers.h"
 #include "guest/threads/interest.h"

@@ -14,6 +14,10 @@ namespace abreast::guest {
 
 struct AddressSpace;
 class StoredFile;
+namespace state {
+class Writer;
+struct Record;
+}  // namespace state
 
 namespace shared_memory {
 
@@ -28,6 +32,10 @@ void note_stores(uintptr_t address, size_t bytes);
 
 // For a fork. That one has none yet.
 void share_with(AddressSpace& copy);
+
+// As on Linux, System V's segments outlast the server. The second takes the records of the first.
+void write_segments(state::Writer& writer);
+void restore_segment(const state::Record& record);
 
 }  // namespace shared_memory
 

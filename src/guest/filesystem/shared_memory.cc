@@ -1,4 +1,4 @@
-#include "guest/calls/processes/shared_memory.h"
+#include "guest/filesystem/shared_memory.h"
 
 #include <sys/stat.h>
 
@@ -11,6 +11,7 @@
 #include "guest/files/waiting.h"
 #include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/stored_file.h"
+#include "guest/state_records.h"
 #include "guest/threads/long_call.h"
 
 namespace abreast::guest {
@@ -117,6 +118,17 @@ bool allows(const Piece& segment, unsigned mode) {
   return own_user() == 0 || (wanted & ~segment.status.shm_perm.mode) == 0;
 }
 
+void make_segment(Piece& piece, int id, key_t key, size_t bytes, mode_t mode) {
+  ++segment_count;
+  piece.id = id;
+  piece.status.shm_segsz = bytes;
+  ipc_perm& owner = piece.status.shm_perm;
+  owner.__key = key;
+  owner.uid = owner.cuid = own_user();
+  owner.gid = owner.cgid = own_group();
+  owner.mode = mode;
+}
+
 void note_use(Piece& segment, time_t& when) {
   when = seconds_of_day();
   segment.status.shm_lpid = this_process().id;
@@ -185,6 +197,53 @@ void share_with(AddressSpace& copy) {
   });
 }
 
+void write_segments(state::Writer& writer) {
+  pieces->visit_while([&](const Piece& piece) {
+    if (!piece.is_kept()) return true;
+    const shmid_ds& status = piece.status;
+    writer.add(state::SharedSegment{piece.id, status.shm_perm.__key, status.shm_segsz,
+                                    status.shm_perm.mode, status.shm_atime, status.shm_dtime,
+                                    status.shm_ctime});
+    const MutableBytes page(machine().file_block.data(), kPageBytes);
+    const uintptr_t begin = piece.stretch.lower();
+    const uintptr_t end = piece.stretch.upper();
+    for (uintptr_t at = begin; (at = window::next_existing(at, end)) < end; at += kPageBytes) {
+      or_die(kernel(SYS_pread64, kImageFd, page.data(), kPageBytes, window::offset_of(at)),
+             "read shared memory");
+      if (std::ranges::any_of(page, std::identity()))
+        writer.add(state::SharedData{at - begin}, page);
+    }
+    return true;
+  });
+}
+
+void restore_segment(const state::Record& record) {
+  static Piece* latest = nullptr;
+  if (control().drops_store != 0) return;
+  if (record.tag == state::Tag::kSharedData) {
+    const uint64_t offset = record.as<state::SharedData>().offset;
+    if (latest == nullptr || record.tail.size() != kPageBytes || offset % kPageBytes != 0 ||
+        offset >= length(latest->stretch)) {
+      give_up("the last build's state came damaged");
+    }
+    const uintptr_t address = window::lasting_address(latest->stretch.lower() + offset);
+    return void(copy_bytes(record.tail, reinterpret_cast<uint8_t*>(address)));
+  }
+  if (!slots::are_several()) {
+    give_up(
+        "the last build has left shared memory of System V. Keep guest.max_processes over 1, or "
+        "give that memory up with --drop-store");
+  }
+  const auto form = record.as<state::SharedSegment>();
+  if (add_piece("shmget", window::whole_pages(form.bytes), 0, latest) != 0)
+    give_up("there is no room for the shared memory that the last build has left");
+  make_segment(*latest, form.id, form.key, form.bytes, form.mode & ACCESSPERMS);
+  latest->status.shm_atime = form.attached_s;
+  latest->status.shm_dtime = form.detached_s;
+  latest->status.shm_ctime = form.changed_s;
+  last_id = std::max(last_id, form.id);
+}
+
 }  // namespace shared_memory
 
 long sys_shmget(key_t key, size_t bytes, int flags) {
@@ -207,16 +266,10 @@ long sys_shmget(key_t key, size_t bytes, int flags) {
   do {
     last_id = last_id == INT_MAX ? 0 : last_id + 1;
   } while (find_segment(last_id) != nullptr);
-  ++segment_count;
-  ipc_perm& owner = piece->status.shm_perm;
-  owner.__key = key;
-  owner.uid = owner.cuid = own_user();
-  owner.gid = owner.cgid = own_group();
-  owner.mode = flags & ACCESSPERMS;
-  piece->status.shm_segsz = bytes;
+  make_segment(*piece, last_id, key, bytes, flags & ACCESSPERMS);
   piece->status.shm_ctime = seconds_of_day();
   piece->status.shm_cpid = this_process().id;
-  return piece->id = last_id;
+  return last_id;
 }
 
 long sys_shmat(int id, uintptr_t address, int flags) {
