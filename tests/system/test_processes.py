@@ -6,11 +6,12 @@ import shutil
 import tempfile
 from pathlib import Path
 
-from lab import postgresql
+from lab import postgresql, redis_server
 from lab.layout import SERVICE_ADDRESS, built
 from lab.single_faults import wait_steady
 from support import obliging
 from support.servers import ServerTest
+from test_redis import Connection
 
 SETTINGS = ["guest.max_processes=32"]
 PATIENCE_S = 60
@@ -155,6 +156,20 @@ class SystemV(ProcessesTest):
         lab.wait_protected(PATIENCE_S)
         lab.kill("primary")
         self.assertEqual(count(), 5)
+
+
+class Scripts(ProcessesTest):
+    def test_a_deploy_lets_a_server_save_whose_script_passes_no_signal_on(self):
+        script = 'trap "exit 1" TERM; "$@" & wait'
+        lab = self.start_forking(["/bin/sh", "-c", script, "sh", *redis_server.command()])
+
+        def count():
+            return Connection(self.connect(lab, PATIENCE_S, redis_server.PORT))("INCR", "counter")
+
+        self.assertEqual(count(), 1)
+        result = lab.deploy([], "--yes", "--timeout", "20")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual(count(), 2)
 
 
 class Allowing(ProcessesTest):

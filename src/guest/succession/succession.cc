@@ -179,7 +179,11 @@ void obey(const wire::Order& order) {
       server_phase = ServerPhase::kEnding;
       drop_stand_ins_at_ns = kNever;
       connections_before_ending = tcp::count_unfinished(tcp::only_stack());
-      return send_from_manager(SIGTERM);
+      // To all, as systemd does. The main one may be a script that passes nothing on.
+      return for_each_process([](Process& process) {
+        const ActingAs receiver(process);
+        if (process.state == Process::State::kAlive) send_from_manager(SIGTERM);
+      });
   }
 }
 

@@ -91,6 +91,27 @@ Process* find_daemon() {
   return newest;
 }
 
+bool is_crash(int signal) {
+  return signal == SIGSEGV || signal == SIGBUS || signal == SIGILL || signal == SIGFPE ||
+         signal == SIGABRT || signal == SIGTRAP;
+}
+
+// A deploy has asked them all to end, and waits for the last. It is told of the first that failed.
+Process* find_next_main(int wait_status) {
+  static int failure = 0;
+  if (server_phase != wire::ServerPhase::kEnding) return wait_status == 0 ? find_daemon() : nullptr;
+  if (is_rehearsing || is_crash(WTERMSIG(wait_status))) return nullptr;
+  Process* next = find_daemon();
+  if (next == nullptr) {
+    next = find_process_if([](const Process& each) {
+      return &each != main_process && each.state == Process::State::kAlive;
+    });
+  }
+  if (failure == 0) failure = WEXITSTATUS(wait_status);
+  if (next == nullptr && failure != 0) end_server_by_exit(failure);
+  return next;
+}
+
 // As a service manager has it, the others go with the main process, unless that has left them to
 // carry on.
 void end_process_unless_main(int wait_status) {
@@ -98,10 +119,9 @@ void end_process_unless_main(int wait_status) {
   if (machine().has_called_libc) return;  // one of the runtime's own checks has failed
   if (!running_thread->is_doomed) {
     if (&own == main_process) {
-      const bool is_done = wait_status == 0 && server_phase != wire::ServerPhase::kEnding;
-      Process* daemon = is_done ? find_daemon() : nullptr;
-      if (daemon == nullptr) return;
-      main_process = daemon;
+      Process* next = find_next_main(wait_status);
+      if (next == nullptr) return;
+      main_process = next;
     }
     own.state = Process::State::kEnding;
     own.wait_status = wait_status;
@@ -109,11 +129,6 @@ void end_process_unless_main(int wait_status) {
   }
   running_thread->retreat() = 0;  // whatever call it is in is given up
   run_on_stack(running_thread->call_stack_top(), [] { end_own_thread(); });
-}
-
-bool is_crash(int signal) {
-  return signal == SIGSEGV || signal == SIGBUS || signal == SIGILL || signal == SIGFPE ||
-         signal == SIGABRT || signal == SIGTRAP;
 }
 
 }  // namespace
