@@ -12,7 +12,8 @@ from runner.tally import Tally
 
 TEST_PROGRAMS = (
     "chain_server clock_server file_server memory_server racing_server shifted_clock "
-    "debian_linux older_linux linux_without_scan threaded_server drawing_server sealing_plugin"
+    "debian_linux older_linux linux_without_scan threaded_server drawing_server sealing_plugin "
+    "forking_server"
 ).split()
 # The parts of `--compute`.
 PARTS = ("lint", *ctests.COMPUTING, "sanitizers")
