@@ -79,7 +79,7 @@ class Executed(ServerTest):
 
         lab = self.start_lab(guest=command("authorizer"))
         with Load(lab, connections=20, rate=500):
-            result = lab.deploy(command("authorizer-moved"))
+            result = lab.deploy(command("authorizer-moved"), "--timeout", "20")
             self.assertEqual(result.returncode, 0, result.stderr)
             lab.wait_protected(PATIENCE_S)
             lab.kill("primary")
