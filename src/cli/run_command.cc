@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "cli/command.h"
 #include "cli/joining.h"
@@ -58,6 +59,23 @@ void put_heap_in_huge_pages() {
   mallopt(M_MMAP_THRESHOLD, kLeastMappedBytes);
 }
 
+// When memory is short, malloc falls back on that heap only in a thread that has an arena. So all
+// are made now, each by a thread that holds its own until the next has one.
+void make_arenas(int count) {
+  if (count == 0) return;
+  std::jthread([count] {
+    void* volatile first_use = std::malloc(1);
+    std::free(first_use);
+    make_arenas(count - 1);
+  }).join();
+}
+
+void reserve_arenas() {
+  constexpr int kArenas = 24;
+  mallopt(M_ARENA_MAX, kArenas);
+  make_arenas(kArenas);
+}
+
 void begin_running(const config::Config& config) {
   daemon::StraySignals::block();
   io::start_process_log(config.machine.name);
@@ -86,6 +104,7 @@ void run_replica(const config::Config& config) {
   keep_card_data_off_disks();
   refuse_to_end_needed_storage(config);
   put_heap_in_huge_pages();
+  reserve_arenas();
   daemon::keep_code_resident();
   const daemon::StraySignals stray_signals;
   prctl(PR_SET_TIMERSLACK, 1000);
