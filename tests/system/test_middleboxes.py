@@ -6,7 +6,7 @@ import select
 import socket
 import time
 
-from lab.layout import FRONT, LINK_PORT, SERVICE_ADDRESS, SERVICE_PORT
+from lab.layout import FRONT, LINK, LINK_PORT, SERVICE_ADDRESS, SERVICE_PORT, address
 from lab.network import run_ip, tune
 from support import SystemTest, routers, talk
 
@@ -190,9 +190,17 @@ class LinksFirewall(MiddleboxTest):
     def test_an_idle_connection_that_is_cut_in_silence_is_noticed_and_replaced(self):
         lab = self.start()
         before = lab.wait_protected()
-        listing = lab.run_on(before["backup"], f"ss -Htni dport = :{LINK_PORT}".split()).stdout
-        ends = re.findall(r":(\d+) +\S+\s+.*bytes_received:(\d+)", listing)
-        idlest = min(ends, key=lambda end: int(end[1]))[0]
-        self.filter(lab, before["backup"], "input", f"tcp dport {idlest} drop")
+        primary = f"{address(before['primary'], LINK)}:{LINK_PORT}"
+
+        def received():
+            listing = lab.run_on(before["backup"], ["ss", "-Htni", "dst", primary]).stdout
+            return {end: int(count) for end, count in re.findall(r":(\d+) +\S+\s+.*bytes_received:(\d+)", listing)}
+
+        # The seats' own connection may have had less so far, but it is never idle.
+        earlier = received()
+        time.sleep(0.3)
+        idle = sorted((count, end) for end, count in received().items() if earlier.get(end) == count)
+        # One of the two may be the line for tails, which the pair doesn't need.
+        self.filter(lab, before["backup"], "input", f"tcp dport {{ {idle[0][1]}, {idle[1][1]} }} drop")
         lab.wait_for("a new epoch", lambda status: status["epoch"] > before["epoch"], 12)
         lab.wait_protected()
