@@ -26,6 +26,13 @@ A segment's header has its lineage, under the MAC, so the point's files can't be
 The first version took this machine's disk for the service's present. A test on a spare that had been a replica showed the cost: it chose a state 9 s before the time that was asked for, said that 0.0 s were given up, and offered that same stale state as the way to undo it.
 Now the span is by the clock, a time must be met within 3 s, and the undoing point is named only if it has the last commit that was cleared.
 
+## Two losses that a reading found
+
+**The other replica gave up its copy at the swap.** Its store removes an ended lineage at once, and the point that takes its place was subject to the budget. On a small disk the rewinding machine then had the only state until a second had joined. `restore` removes as early, but there the archive is a second copy.
+The store itself could wait for the next lineage's first commit, but on a disk with room for only one that would never come. So the point is exempt until then, from all but the room for that commit.
+
+**A power cut could take that point.** The store waited for its links, but not for its label, and a folder without a label is removed. For an ended lineage it now waits for both. No answer is waiting then.
+
 ## What is left
 
 - The command says how many seconds are given up, but not how many bytes. No commit counts the bytes that were released, and no replica's own count outlasts a failover.

@@ -73,7 +73,8 @@ void say_what_is_given_up(const config::Config& config, const PastState& state) 
              config.service.name, time_of_state(state), std::max(span.count(), 0.0),
              config.storage.points_age == Duration{}
                  ? "This machine keeps no restore points, so that can't be undone."
-                 : "The present state becomes a restore point, where there is room for it.");
+                 : "The present state becomes a restore point, where there is room for it. To be "
+                   "sure of a way back, run `abreast save` first.");
 }
 
 // One that has just won the record may not know that yet.
@@ -164,8 +165,10 @@ void say_how_to_undo(const config::Config& config, const replica::Record& old,
   std::vector<std::string> names;
   names.reserve(old.disks.size());
   for (const replica::Disk& disk : old.disks) names.push_back(disk.machine);
-  fmt::print("To undo this, take the latest point of the occasion `rewind` that is listed on {}.\n",
-             names.empty() ? "any machine" : fmt::format("{}", fmt::join(names, " or ")));
+  fmt::print(
+      "To undo this, take the latest point of the occasion `rewind` that is listed on {}.\n"
+      "Without one that is as late as this rewind, it can't be undone.\n",
+      names.empty() ? "any machine" : fmt::format("{}", fmt::join(names, " or ")));
 }
 
 void rewind(const config::Config& config, const Options& options) {

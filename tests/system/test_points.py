@@ -8,6 +8,8 @@ import subprocess
 import time
 from datetime import datetime, timezone
 
+from lab import power
+from lab.state import State
 from support import SystemTest, obliging
 from support.obliging import ask
 
@@ -124,6 +126,17 @@ class Rewinds(PointsTest):
         self.assertRegex(result.stdout, "listed on (b or c|c or b)")
         lab.wait_protected(30)
         self.rewind(lab, "b", self.wait_for_point(lab, "b", "rewind"))
+        self.assertEqual(self.ledger(lab), [1, 2])
+
+    def test_the_other_disk_keeps_the_old_state_beyond_its_budget_until_it_has_the_new(self):
+        lab, client = self.start(set=["storage.points_mib=1"])
+        moment = self.pay(client, 1)
+        self.pay(client, 2)
+        lab.output_of("a", "stop", "--yes")
+        lab.output_of("a", "rewind", "--to", moment, "--yes")
+        with State.edit(lab.layout) as state:
+            power.restart(state, ["b", "k"])  # and a is gone for good
+        lab.output_of("b", "rewind", "--to", self.wait_for_point(lab, "b", "rewind"), "--yes")
         self.assertEqual(self.ledger(lab), [1, 2])
 
     def test_what_is_refused_changes_nothing(self):

@@ -1,7 +1,9 @@
 // Takes a store's restore points, and removes those that are too old or have no room.
 //
 // All that touches the disk is done by a thread of its own. The store's thread only names the
-// commit. journal/a-restore-point-is-a-second-name.md
+// commit. The last state of an ended lineage is still one of the service's two copies (P8), so it
+// stays, whatever the settings, until this disk has a checkpoint of the next.
+// journal/a-restore-point-is-a-second-name.md
 #pragma once
 
 #include <atomic>
@@ -39,7 +41,8 @@ class PointTaker {
   void note(const store::SavedState& state);
   // Between any two of the store's steps.
   void heed_asking();
-  // Before the store removes a file. It waits only while a point's segments are being linked.
+  // Before the store removes a file. It waits only while a point's segments are being linked, and
+  // until that of an ended lineage would outlast a power cut.
   void await_links();
 
  private:
@@ -48,8 +51,9 @@ class PointTaker {
   void order(const store::SavedState& state, Occasion occasion);
   void run(const std::stop_token& stop);
   void take_ordered();
+  void publish(Point point) const;
   void prune();
-  uint64_t room(const FileSizes& of_store) const;
+  uint64_t room(const FileSizes& of_store, bool is_for_a_copy) const;
   void warn(const std::string& sentence);
 
   const std::filesystem::path store_;
@@ -58,6 +62,7 @@ class PointTaker {
   std::atomic<Occasion> asked_ = Occasion::kPeriodic;  // which nobody asks for
   std::atomic<uint64_t> most_stored_bytes_ = 0;
   std::atomic<uint64_t> own_bytes_ = 0;
+  std::atomic<bool> store_has_state_ = false;
 
   // The store's thread's alone.
   std::optional<store::SavedState> last_;

@@ -100,6 +100,29 @@ TEST_F(PointTakerTest, NoneOutlivesTheGreatestAge) {
   EXPECT_TRUE(comes_true([&] { return fs::is_empty(path_ / "points"); }));
 }
 
+TEST_F(PointTakerTest, AnEndedLineageIsListedBeforeTheStoreRemovesIt) {
+  start();
+  replace_state(1, Kind::kEnded);
+  folder_.remove(name_of(1));
+  EXPECT_THAT(batches(), ElementsAre(1));
+}
+
+TEST_F(PointTakerTest, AnEndedLineageStaysWhateverTheSettingsUntilTheNextHasACheckpoint) {
+  for (const PointRules& rules : {PointRules{.every = 1h, .greatest_age = 1h, .budget_bytes = 1},
+                                  PointRules{.every = 1h, .greatest_age = 0h}}) {
+    start(rules);
+    taker_->set_most_stored_bytes(fs::space(path_).available / 2);
+    replace_state(1, Kind::kEnded);
+    folder_.remove(name_of(1));
+    taker_.reset();  // which has pruned by then
+    EXPECT_THAT(batches(), ElementsAre(1));
+    start(rules);  // as after a power cut
+    ASSERT_TRUE(comes_true([&] { return taker_->own_bytes() > kFileBytes; }));
+    replace_state(2, Kind::kSynced);
+    EXPECT_TRUE(comes_to({}));
+  }
+}
+
 TEST_F(PointTakerTest, OneCommitMakesOnePoint) {
   start();
   replace_state(1, Kind::kFound);
