@@ -19,6 +19,14 @@ std::unique_ptr<store::Disk> make_disk(const std::optional<std::filesystem::path
   return memory;
 }
 
+// A segment that reuses a file takes all of that file's room, however little it holds.
+store::Tuning tuning_for(const KeeperThreads::Setup& setup) {
+  constexpr uint64_t kLeastSegmentsInRoom = 16;
+  store::Tuning tuning = setup.folder ? store::Tuning{} : kInMemory;
+  tuning.segment_bytes = std::min(tuning.segment_bytes, setup.room_bytes / kLeastSegmentsInRoom);
+  return tuning;
+}
+
 }  // namespace
 
 KeeperThreads::KeeperThreads(const Setup& setup)
@@ -30,7 +38,7 @@ KeeperThreads::KeeperThreads(const Setup& setup)
                 .store = setup.store,
                 .own_address = setup.own_address,
                 .room_bytes = setup.room_bytes,
-                .tuning = setup.folder ? store::Tuning{} : kInMemory,
+                .tuning = tuning_for(setup),
                 .send = setup.send,
                 .wake_keeper = [this] { wake_keeper_.ring(); },
                 .wake_sender = [this] { wake_sender_.ring(); },
