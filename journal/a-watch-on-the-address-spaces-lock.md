@@ -40,6 +40,15 @@ Every address space's lock on the machine passes the filter. These are the best 
 
 On Linux 6.1 each page fault takes that lock too, and the tracepoint spells out a control group's path. That was run only in an emulator, whose times say nothing. `InaccessiblePaths=/sys/kernel/tracing` in the unit turns the watch off.
 
+## On Debian's kernel
+
+Debian 12's 6.1.0-50 was booted in QEMU 7.2, with its systemd.
+
+- Under the package's unit, and confined as a replica is, a small program's watch began and saw each write. It began anew after a processor had gone offline, and again after that had come back, and then saw a write from there.
+- The six tests of `Watching` that unmap pages passed.
+- Two of about 30 starts hung the emulated kernel, with a thread for each emulated processor. The one with a backtrace stood for ever on the tracepoint's own five-byte no-op in `pagemap_read`.
+  Linux patches that place by way of a breakpoint, so I take it that the emulator kept a stale translation. That is not proven, and no real machine with 6.1 was tried.
+
 ## What is left
 
 - **A reader costs a search too,** as `ps` does for the command line. One that reads `smaps` holds up that cut until it has finished. So the search keeps its slices and its threads.
