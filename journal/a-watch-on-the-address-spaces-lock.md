@@ -22,6 +22,11 @@ So a cut searches only if something other than the guest has taken the lock sinc
 
 A BPF program could count in one word, for all processors. It was not tried: it would take more privileges, and another library.
 
+## What it gains
+
+A cut's whole `take_all` now [takes 7 µs](what-a-pause-holds.md), for a guest of 0.5 GiB. The watch was not timed apart from the changes that came with it.
+[Runs that only skipped the search](where-the-main-loads-time-goes.md#the-tail-that-is-left-without-the-search) took the main load's p50 from 8 ms to 2, and its p99 from 19 to 4.6.
+
 ## What the search had hidden
 
 - **A page that lost its protection just after the guest had put it back** was given to that cut as usual, and then forgotten. The next cut's search found it again. Now there may be no next, so all that a search finds is protected anew.

@@ -2,7 +2,7 @@
 
 **Question.** [With the search gone](a-watch-on-the-address-spaces-lock.md), a pause still compared about 180 pages. Could it cost only what was written? And are the image's threads what stops `headroom`?
 
-**Answer.** At the main load half of those pages have been written, and to close the others sooner gains nothing. `headroom` is stopped by a wait for sweeps, and not by those threads.
+**Answer.** At the main load half of those pages have been written, and to close the others sooner gains nothing. `headroom` seems to be stopped by a wait for sweeps, and not by those threads.
 
 ## Method
 
@@ -34,3 +34,6 @@ At 120,000 a second neither image thread had a function of over 8%, and over a f
 
 The pauses of `headroom` add up to a tenth of the time, and yet cuts are rare. A guest with few idle moments is [swept every 25 ms](sweeps.md), and each cut waits for the next sweep.
 That was decided when only the connections that differ waited for a cut. With storage every answer does.
+This cause is from reading the code, and fits the figures. It was not traced.
+
+**To try next:** where the sink writes, let `ImageSender::await_protect` order the sweep at once, as it does while the twin rests. Time `churn` with it, since the wait is what spares such a guest. That has not been written, and `max-rate` has not been run.
