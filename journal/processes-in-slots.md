@@ -31,6 +31,8 @@ Smaller things that a second process broke, and that the trial had shown or that
 - **A child's `execve` of a large program gave `EFAULT`.** The runtime mapped memory for the tags of a machine's file when it first needed them, and so only one vessel had it. A search for all that the runtime maps or sets after the start found nothing else. The tags now have rooms in one mapping that is made at the start.
 - A child that had lowered `RLIMIT_NOFILE` left that limit to the first process, since the guest goes on as that one after an end, and so saw no switch.
 - The class for files in passage had the name of a structure of the leases. Only the linker's optimizer noticed.
+- **A restart or a deploy emptied System V's segments,** which Linux keeps. An independent check found it. They are now records of [the hand-over](../docs/handover-format.md).
+- **A deploy signalled only the main process, whose end was the server's.** So Redis behind a script without `exec` never saved, and lost its keys. The same check found it. Every process is now signalled, and the deploy waits for the last.
 - gunicorn's workers died of `ENOSYS` from `setgroups`, where they expect `EPERM`.
 
 ## Results
@@ -44,5 +46,8 @@ A plain futex woke the next vessel on an idle processor, with cold caches.
 
 - A fork of over 64 MiB stops every process while it copies, and not only its own. Each child has its own copy of an executed program's code.
 - A vessel's page tables are not freed when its process ends, and a backup makes a vessel only when that first runs.
-- The status's table of limits has no row for processes. Revival has not been tried with several.
+- **A revival changes every process's number,** so that OpenSSL reseeds, and PostgreSQL then [crashes over its own lock file](../docs/known-issues.md). Keeping the numbers would repeat entropy. A revival resets all connections anyway, so it should start a server of several processes anew on its files.
+- **PostgreSQL is slow in a pair,** and has no figure from a quiet machine. Beside compilers, pgbench with 50 clients made about 200 transactions a second without storage, and 33 to 43 with it. On two cores at a load average of 150 it lost its backup, as "each checkpoint stops the guest for too long".
+- Not run: `./run bench postgresql-faults`; a query that computes for seconds; the input log with several processes; a store of `b5dafe61` under this host. A query that spilled about 280 MB to files did not end in a minute, with `--verify`.
+- The status's table of limits has no row for processes.
 - Priority-inheriting futexes, and `EPOLLEXCLUSIVE`, without which each connection wakes every worker.

@@ -18,4 +18,6 @@ So the host registers a vessel at the first checkpoint after its birth, and lear
 At first every vessel that had run was scanned each 20 ms between cuts. Under pgbench with 50 clients that took over 80% of each image thread, and the pair slowed its guest for it. Now one vessel is scanned at a time, each at most every 200 ms, and a cut shares its scans among four threads.
 The slowing went, but the rate did not rise on the crowded machine where this was tried (222 a second, and then 192).
 
+A burst just after a protection would have counted as the vessel's usual pages, and stayed open for good, so at most 256 count. That was found by reading, and has only been compiled.
+
 Only `--verify` and the tests of [test_processes.py](../tests/system/test_processes.py) show that it misses nothing. What it gains by itself, against comparing everything, has not been timed.
