@@ -28,7 +28,7 @@ Two lines of printing then showed a tail of 1 MiB, and 63 MiB in use. They shoul
 
 ## A test cut the wrong connection
 
-It cut whichever of the backup's connections had received least. Since keepers that can be the line for tails or a seat's, whose loss begins no epoch. It now cuts the two idlest to the primary, of which at least one is the link's.
+It cut whichever of the backup's connections had received least. Since keepers that can be the line for tails or a seat's, whose loss begins no epoch. My first mend cut the two idlest, which a reviewer found less strict. It now has the backup join a second time, and cuts the idlest of the connections that are new. That passed 24 of 24.
 
 ## Work that is not in these files
 

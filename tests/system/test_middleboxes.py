@@ -189,18 +189,20 @@ class LinksFirewall(MiddleboxTest):
 
     def test_an_idle_connection_that_is_cut_in_silence_is_noticed_and_replaced(self):
         lab = self.start()
-        before = lab.wait_protected()
-        primary = f"{address(before['primary'], LINK)}:{LINK_PORT}"
+        first = lab.wait_protected()
+        primary = f"{address(first['primary'], LINK)}:{LINK_PORT}"
 
         def received():
-            listing = lab.run_on(before["backup"], ["ss", "-Htni", "dst", primary]).stdout
+            listing = lab.run_on(first["backup"], ["ss", "-Htni", "dst", primary]).stdout
             return {end: int(count) for end, count in re.findall(r":(\d+) +\S+\s+.*bytes_received:(\d+)", listing)}
 
-        # The seats' own connection may have had less so far, but it is never idle.
+        # The seats' lines go to that port too, but only the link's connections are new after a second join.
         earlier = received()
-        time.sleep(0.3)
-        idle = sorted((count, end) for end, count in received().items() if earlier.get(end) == count)
-        # One of the two may be the line for tails, which the pair doesn't need.
-        self.filter(lab, before["backup"], "input", f"tcp dport {{ {idle[0][1]}, {idle[1][1]} }} drop")
+        lab.run_on(first["backup"], ["ss", "--kill", "dst", primary, f"sport = :{max(earlier, key=earlier.get)}"])
+        lab.wait_new_epoch(first)
+        before = lab.wait_protected()
+        self.assertEqual(before["backup"], first["backup"])
+        idlest = min((count, end) for end, count in received().items() if end not in earlier)[1]
+        self.filter(lab, before["backup"], "input", f"tcp dport {idlest} drop")
         lab.wait_for("a new epoch", lambda status: status["epoch"] > before["epoch"], 12)
         lab.wait_protected()
