@@ -42,7 +42,8 @@ void wait_until(Condition met) {
 template <typename Condition>
 void wait_while_protecting(Condition met) {
   wait_until([&] {
-    while (!met() && protect_next()) continue;
+    do stage_pages();
+    while (!met() && protect_next());
     return met();
   });
 }

@@ -148,6 +148,12 @@ int protection_at(uintptr_t address) {
   return found.empty() ? kReadWrite : found.front().protection;
 }
 
+bool is_protected_here(uintptr_t page) {
+  const std::span applied = machine().protected_ranges.used();
+  const auto range = std::ranges::upper_bound(applied, page, {}, &Range::end);
+  return range != applied.end() && range->begin <= page;
+}
+
 bool is_readable(const void* byte) {
   uintptr_t page = reinterpret_cast<uintptr_t>(byte) / kPageBytes * kPageBytes;
   if (window::contains(page, kPageBytes)) {

@@ -76,6 +76,10 @@ class LiftedProtection {
   uintptr_t end_;
 };
 
+// Whether this core has it as anything but plainly readable and writable. It doesn't read the
+// image.
+bool is_protected_here(uintptr_t page);
+
 // For a fork: gives that one the list of this one, or only the part outside the window.
 void copy_protections_to(AddressSpace& copy, bool with_window);
 

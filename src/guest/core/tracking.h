@@ -15,6 +15,8 @@ int open_userfault_fd();
 bool protect_next();
 // Takes those that come before input.
 void protect_urgent();
+// Fills this core's Stage, if the host has asked for that.
+void stage_pages();
 
 // Frees this core's page table for the 2 MiB from `address`, if the image has no page there, and
 // says so. The next touch there is a fault anyway, so nothing needs protecting.

@@ -34,6 +34,10 @@ class Scrubber {
   void advance();
   // Tracking has given these.
   void clear(checkpoint::Writes given);
+  bool needs_cut() const {
+    return !shadow_is_whole_ || !suspects_.empty() ||
+           std::ranges::any_of(logs_, &WriteLog::has_strays);
+  }
   // As Tracker::take_missed().
   void take_missed(PageList& pages);
 

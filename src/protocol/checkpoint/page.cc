@@ -58,6 +58,11 @@ void Image::prefetch(PageNumber page, LineMask lines) const {
   prefetch_shadow(page, lines);
 }
 
+void Image::prefetch_written(const Writes& writes, size_t index) const {
+  prefetch_lines(written_page(writes, index), writes.lines_at(index));
+  prefetch_shadow(writes.pages[index], writes.lines_at(index));
+}
+
 void Image::prefetch_shadow(PageNumber page, LineMask lines) const {
   prefetch_lines(shadow_page(page), lines);
 }
