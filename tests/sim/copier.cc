@@ -84,6 +84,8 @@ void Copier::count_state() {
       sender_ ? static_cast<int>(sender_->state()) : static_cast<int>(receiver_.value().state());
   if ((std::exchange(states_counted_, states_counted_ | 1U << state) >> state & 1) != 0) return;
   if (sender_ && sender_->state() == ImageSender::State::kProving) world_.count("images proved");
+  if (sender_ && sender_->state() == ImageSender::State::kStaged)
+    world_.count("links whose checkpoints were compared beside a running guest");
   if (receiver_ && receiver_->state() == ImageReceiver::State::kAwaitingAncestor) {
     world_.count("standbys that offered their shadow as they rejoined");
   }
@@ -116,6 +118,7 @@ void Copier::prepare_cut() {
 
 void Copier::capture(uint64_t checkpoint) {
   world_.require(guest_.parked(), "contract: a running guest was captured");
+  link_.on_capture();
   sender_.value().capture(checkpoint);
   on_order();
 }

@@ -17,9 +17,7 @@ void ImageLink::send(std::initializer_list<Bytes> message) {
   Parcel parcel{.stream = kMain};
   for (Bytes part : message) append(parcel.bytes, part);
   ImageHeader header = Reader(parcel.bytes).take<ImageHeader>().value_or(ImageHeader{});
-  if (header.kind == ImageHeader::Kind::kEnd) {
-    parcel.image_at_cut = std::make_shared<GuestMemory>(guest_.memory());
-  }
+  if (header.kind == ImageHeader::Kind::kEnd) parcel.image_at_cut = std::move(image_captured_);
   queue(std::move(parcel));
 }
 

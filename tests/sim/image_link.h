@@ -15,6 +15,8 @@ class ImageLink final : public checkpoint::ImageLink {
   void deliver(Parcel parcel) { arrived_.at(parcel.stream).push_back(std::move(parcel)); }
   // Whether a part that is awaited and not yet taken has come, or a message if that is `wanted`.
   bool is_readable(bool wanted) const;
+  // The guest is parked at a cut. It may run again before that checkpoint's end is sent.
+  void on_capture() { image_captured_ = std::make_shared<GuestMemory>(guest_.memory()); }
   // The primary's, for the last checkpoint whose end has been read.
   const GuestMemory* image_at_cut() const { return image_at_cut_.get(); }
 
@@ -49,6 +51,7 @@ class ImageLink final : public checkpoint::ImageLink {
   uint64_t sent_bytes_ = 0;
   size_t unsent_bytes_ = 0;
   std::shared_ptr<const GuestMemory> image_at_cut_;
+  std::shared_ptr<const GuestMemory> image_captured_;
 };
 
 }  // namespace abreast::sim
