@@ -1,9 +1,10 @@
-// A guest that writes pages in two spells, a minute apart, and says when each is over.
+// A guest that writes pages in three spells, a minute apart, and says when each is over.
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstdint>
 #include <cstdio>
+#include <initializer_list>
 
 namespace {
 
@@ -27,4 +28,7 @@ int main() {
   for (size_t page = kAllPages; page-- > 0;)
     block[page * kPageBytes] = block[page * kPageBytes] + 1;
   rest("wrote all\n");
+  for (size_t page : {0, 1}) block[page * kPageBytes] = 7;
+  mprotect(const_cast<uint8_t*>(block), kPageBytes, PROT_NONE);
+  rest("hid one\n");
 }

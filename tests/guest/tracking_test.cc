@@ -173,6 +173,63 @@ class Scrubbing : public Tracking {
   checkpoint::PageNumber page_ = 0;
 };
 
+class Staging : public Scrubbing {
+ protected:
+  Staging() {
+    run_until("wrote all");
+    cut();
+    settle();
+    cut();
+    run_until("hid one");
+    image_.take_all(pages_);
+  }
+
+  // A core that waits for a processor makes none in time, so this asks until it has.
+  std::vector<const uint8_t*> stage() {
+    lines_.assign(image_.lines_taken().begin(), image_.lines_taken().end());
+    std::vector<const uint8_t*> copies(pages_.size());
+    eventually([&] {
+      return image_.stage({pages_, lines_}, copies) &&
+             std::ranges::count(copies, nullptr) < std::ssize(copies);
+    });
+    return copies;
+  }
+
+  checkpoint::LineMasks lines_;
+};
+
+TEST_F(Staging, ACoreCopiesWhatItHasWrittenButForAPageThatItMayNotRead) {
+  const std::vector<const uint8_t*> copies = stage();
+  const checkpoint::Writes writes{pages_, lines_};
+  int hidden = 0;
+  int beside = 0;
+  for (size_t index = 0; index < pages_.size(); ++index) {
+    const uint8_t* live = image_.image().live_page(pages_[index]);
+    const bool is_servers =
+        live[0] == 7 &&
+        checkpoint::differing_lines(live, image_.image().shadow_page(pages_[index])) == 1;
+    (copies[index] == nullptr ? hidden : beside) += is_servers ? 1 : 0;
+    if (copies[index] != nullptr) {
+      EXPECT_EQ(checkpoint::differing_lines(live, copies[index], writes.lines_at(index)), 0);
+    }
+  }
+  EXPECT_GT(hidden, 0);
+  EXPECT_GT(beside, 0);
+}
+
+TEST_F(Staging, APageThatWasProtectedInThePauseIsNotGivenAgain) {
+  ASSERT_GT(image_.backlog(), 0);
+  stage();
+  EXPECT_EQ(image_.backlog(), 0);
+}
+
+TEST_F(Scrubbing, NothingIsStagedWhileAWriteMayHaveBeenMissed) {
+  poke(7);
+  image_.take_all(pages_);
+  std::vector<const uint8_t*> copies(pages_.size());
+  EXPECT_FALSE(image_.stage({pages_, image_.lines_taken()}, copies));
+}
+
 TEST_F(Scrubbing, ASmallGuestsVeryNextCutHasAWriteThatTookNoFault) {
   poke(7);
   EXPECT_EQ(cut(), PageList{page_});

@@ -118,5 +118,17 @@ class Storms(FaultTest):
     def test_a_twin_that_rests_in_a_storm_can_take_over_and_wakes_afterwards(self):
         self.rest_through_a_takeover("none")
 
+    def test_the_pages_that_the_cores_copy_aside_meanwhile_are_the_guests(self):
+        lab = self.start_lab(cores=2, threads=2, cards=10_000, verify=True)
+        with self.load(lab, cards=10_000, rate=10_000, connections=4000, connection_skew=0, hw_share=1):
+            status = lab.wait_for("the twin to rest", lambda now: now.get("twin_rests"), timeout_s=60)
+
+            def count(status, what):
+                return status["machines"][status["backup"]][f"images_{what}_total"]
+
+            enough = count(status, "verified") + 50
+            status = lab.wait_for("50 more images", lambda now: count(now, "verified") >= enough, timeout_s=60)
+        self.assertEqual(count(status, "differed"), 0)
+
     def test_so_can_one_with_storage(self):
         self.rest_through_a_takeover(None)
