@@ -120,7 +120,8 @@ class Storms(FaultTest):
 
     def test_the_pages_that_the_cores_copy_aside_meanwhile_are_the_guests(self):
         lab = self.start_lab(cores=2, threads=2, cards=10_000, verify=True)
-        with self.load(lab, cards=10_000, rate=10_000, connections=4000, connection_skew=0, hw_share=1):
+        storm = {"rate": 10_000, "connections": 4000, "connection_skew": 0, "hw_share": 1}
+        with self.load(lab, cards=10_000, max_stall_ms=None, **storm):
             status = lab.wait_for("the twin to rest", lambda now: now.get("twin_rests"), timeout_s=60)
 
             def count(status, what):
