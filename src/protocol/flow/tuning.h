@@ -264,7 +264,7 @@ inline constexpr int kSamplesInUsualLoad = 4;
 // Races go with the square of the load.
 inline constexpr double kRestEndsAtShareOfLoad = 0.5;
 // Every answer waits for a checkpoint while the twin rests, so they are no further apart than this.
-inline constexpr Duration kSpacingInRest = 2ms;
+inline constexpr Duration kSpacingInRest = 1ms;
 // Unless the guest has yet to run for this many times as long as the last one paused it.
 inline constexpr int kRunPerPauseInRest = 4;
 
