@@ -33,4 +33,22 @@ We suppose that pinning fails because other threads are packed onto the pinned o
 
 A whole lab on ten cores, which other work shared, had a p99 of 138 and 81 ms before, 149 and 52 with spinning, and 46 and 29 with yielding too. That shows only that it does no harm there.
 
-**Left.** At 300 requests a second every thread is packed, and the median was 2.2 ms. With all spinners yielding it was 1.8, in one run. A keeper's threads and the input log's still sleep at once.
+## Light loads
+
+At a light load every thread is packed, and one that spins keeps the very thread that it waits for off their core. So the main loop, the image's thread and the guest now yield as they spin.
+These are clients' p50 / p99 in ms, from `./run bench stages --fill --disk plain --cards 65536 --connections 10 --seconds 4`, with cuts that follow the disk and no search. Each is one run, with 0.01 s stolen at most.
+
+| | 300 requests/s | 2,000 |
+|---|---|---|
+| without `Vigil` | 2.67 / 5.7 | 1.02 / 3.9 |
+| with it | 2.47 / 6.1 | 0.89 / 4.0 |
+| and the loop and the image's thread yield | 2.10 / 4.8 | 0.85 / 3.8 |
+| **and the guest too** | 1.75 / 4.3 | 0.84 / 3.5 |
+| `Vigil`, and each thread asks for a slice of 0.1 ms | 2.16 / 5.0 | |
+| all of those | 1.77 / 4.5 | |
+
+So a short slice adds nothing to yielding, and was not kept. The same four trials at the main load's full size tell nothing: the host stole 22 to 62 s from each run of 12.
+
+**The yields have been timed, but no system test has run with them.** On a core that a stranger keeps busy, a thread that has yielded may wait for a tick, where one that spun on would not.
+
+**Left.** At 300 requests a second an answer still takes twice what it does at 2,000, since a dozen threads each wake a core that has halted. A keeper's threads and the input log's still sleep at once.

@@ -116,6 +116,7 @@ void Loop::run() {
     guest_signals.look(environment_.guest(), now);
     guest_limits.look(environment_.guest(), now);
     guest_polling.look(environment_.guest(), now);
+    if (!traffic && now < spin_until) sched_yield();  // see Vigil
     if (!traffic) continue;
     spin_until = now + config_.machine.spin;
     busy_ += Clock::now() - now;

@@ -21,6 +21,7 @@ extern "C" void abreast_call_on_stack(void (*function)(), void* stack_top);
 namespace abreast::guest {
 namespace {
 
+constexpr unsigned kLooksForEachYield = 128;
 constexpr timespec kBriefPause = {.tv_sec = 0, .tv_nsec = 20'000};
 
 // The standard clocks would give the agreed time.
@@ -31,7 +32,12 @@ struct RealClock {
 template <typename Condition>
 void wait_until(Condition met) {
   Duration spin(machine().core == 0 ? control().spin_ns : control().spin_between_cores_ns.load());
-  while (!met() && !(spin > 0s && spin_until<RealClock>(met, spin))) {
+  // The thread that it waits for may have been woken on this core: see base/vigil.h.
+  auto look = [&, looks = 0U]() mutable {
+    if (++looks % kLooksForEachYield == 0) kernel(SYS_sched_yield);
+    return met();
+  };
+  while (!met() && !(spin > 0s && spin_until<RealClock>(look, spin))) {
     own_core().asleep = 1;
     if (!met()) kernel(SYS_futex, &own_core().asleep, FUTEX_WAIT, 1, nullptr);
     own_core().asleep = 0;

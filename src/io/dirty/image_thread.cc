@@ -227,6 +227,7 @@ void ImageThread::wait(const ImageEndpoint::Wait& what, Time alert_until) {
   rests_until_.store(what.until, std::memory_order_relaxed);
   while (!poll_until(watched_, Clock::now() < spin_until ? Time{} : what.until)) {
     if (Clock::now() >= what.until) break;
+    sched_yield();  // see Vigil
   }
   rests_until_.store({}, std::memory_order_relaxed);
   if (watched_[0].revents != 0) wakeup_.clear();
