@@ -427,7 +427,7 @@ void add_init_command(CLI::App& app) {
       add("--storage", blanks.storage, "MODE",
           "checkpoint, so that answers outlast a power cut, or none for memory only")
           ->capture_default_str()
-          ->check(CLI::IsMember({"none", "checkpoint", "log"}).description(""));
+          ->check(CLI::IsMember({"none", "checkpoint", "log", "fsync"}).description(""));
   add("--days", arguments->days, "DAYS", "How long the certificates last")
       ->capture_default_str()
       ->check(CLI::Range(1, 36500).description(""));
@@ -444,6 +444,7 @@ void add_init_command(CLI::App& app) {
     if (const Path top = arguments->folder; storage->count() == 0 && exists(top / "ca.pem")) {
       const config::StorageMode others = earlier_storage(top);
       if (others == config::StorageMode::kLog) given.storage = "log";
+      if (others == config::StorageMode::kFsync) given.storage = "fsync";
       if (others == config::StorageMode::kNone && !earlier_configs(top).empty())
         given.storage = "none";
     }

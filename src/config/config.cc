@@ -129,7 +129,7 @@ void read_keys(Document& file, Config& config) {
   file.optional("checkpoint.patch_stores").flag(checkpoint.patch_stores);
   file.optional("checkpoint.verify").flag(checkpoint.verify);
 
-  file.optional("storage.mode").choice(storage.mode, {"none", "checkpoint", "log"});
+  file.optional("storage.mode").choice(storage.mode, {"none", "checkpoint", "log", "fsync"});
   file.optional("storage.folder").path(storage.folder);
   if (Key room = file.optional("storage.keeper_mib"); room.present())
     room.number(storage.keeper_mib.emplace(), 1, kAllMemoryMib);

@@ -34,7 +34,7 @@ using replica::Mode;
 enum class MachineRole { kReplica, kKeeper };
 enum class Reaction { kServe, kPause };
 enum class Processor { kPortable, kNative };
-enum class StorageMode { kNone, kCheckpoint, kLog };
+enum class StorageMode { kNone, kCheckpoint, kLog, kFsync };
 enum class TimingProfile { kDefault, kFast };
 enum class Tracking { kAuto, kLog, kScan, kCompare };
 
@@ -237,7 +237,7 @@ struct Storage {
   // The most that this machine keeps of others' commits, on that disk or else in memory. By default
   // it is half of either, which leaves room for an etcd on the same machine.
   std::optional<size_t> keeper_mib;
-  Duration checkpoint_every = replica::kDefaultSaveBesideLogEvery;  // while the log is used
+  Duration checkpoint_every = replica::kDefaultSaveBesideLogEvery;  // while no answer waits for one
   // This gains the log's latency for a server that loads or makes code, as by dlopen or a JIT. It
   // is off, since that code may use RDRAND unseen: a replay may then need very many tries, and the
   // backup's disk. Turn it on if that code draws nothing that changes an answer.

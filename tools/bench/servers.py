@@ -8,7 +8,9 @@ import contextlib
 import functools
 import os
 import random
+import shutil
 import statistics
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Callable, Iterable, Iterator, NamedTuple
@@ -62,8 +64,16 @@ def _counters(make_example, warm_up_s=0):
 
 
 @contextlib.contextmanager
-def _redis():
-    yield Server(redis_server.command(), [], redis_server.measure)
+def _redis(clients=50):
+    yield Server(redis_server.command(), [], functools.partial(redis_server.measure, clients=clients))
+
+
+@contextlib.contextmanager
+def _syncing_redis() -> Iterator[Server]:
+    with tempfile.TemporaryDirectory() as folder:
+        shutil.chown(folder, "nobody")
+        command = redis_server.command("--dir", folder, "--appendonly", "yes", "--appendfsync", "always")
+        yield Server(command, [f'guest.volumes=["{folder}"]'], functools.partial(redis_server.measure, clients=1))
 
 
 @contextlib.contextmanager
@@ -119,6 +129,8 @@ def _gateway(server):
 
 SERVERS = {
     "redis": ("redis-benchmark's INCR of 10,000 keys on 50 connections", _redis),
+    "redis-one": ("the same on one connection", functools.partial(_redis, clients=1)),
+    "redis-syncs": ("the same, with each write synced to a file", _syncing_redis),
     "postgresql": ("pgbench's transactions from 50 clients, at the scale of 10", _postgresql),
     "nginx": ("HTTPS, a page of 1 KiB to wrk on 64 keep-alive connections", _nginx),
     "nginx-handshakes": (

@@ -38,7 +38,7 @@ def parse_options(arguments):
     add = parser.add_argument
     add("--mode", choices=(*PAIRED_MODES, "solo", *BARE_MODES), default="lockstep")
     add("--inject", choices=("none", "stack", "all"), default="stack")
-    add("--storage", choices=("none", "checkpoint", "log"))
+    add("--storage", choices=("none", "checkpoint", "log", "fsync"))
     add("--disk", choices=("drive", "plain"), default="drive", help="plain: a folder, for timings")
     add("--disk-sync", type=_number(float, 10_000), default=0, metavar="MS", help="added to each")
     add("--cores", type=int, default=1, metavar="N", help="for each guest's threads")

@@ -8,7 +8,7 @@ from lab.layout import ROOT, SERVICE_ADDRESS
 
 PORT = 6379
 WHERE = ["-h", SERVICE_ADDRESS, "-p", str(PORT)]
-TRIAL_REQUESTS = 50_000
+TRIAL_REQUESTS_OF_CLIENT = 1000
 SUM_OF_ALL = """local sum = 0
 for _, key in ipairs(redis.call('KEYS', '*')) do sum = sum + redis.call('GET', key) end
 return sum"""
@@ -29,20 +29,21 @@ def _run(lab, program, *words, timeout_s=60):
     return result.stdout
 
 
-def measure(lab, seconds, workers):
+def measure(lab, seconds, workers, clients=50):
     """Requests a second and p99 in ms. The counters must add up to the requests that were sent."""
 
     def count_up(requests):
         threads = f"--threads {workers}" if workers > 1 else ""  # which make its clock coarse
-        words = f"--csv {threads} -c {50 * workers} -r 10000 -n {requests} INCR key:__rand_int__".split()
+        words = f"--csv {threads} -c {clients * workers} -r 10000 -n {requests} INCR key:__rand_int__".split()
         output = _run(lab, "redis-benchmark", *words, timeout_s=60 + 10 * seconds)
         (row,) = csv.DictReader(output.splitlines())
         return float(row["rps"]), float(row["p99_latency_ms"])
 
     # redis-benchmark can only be told how many requests to send, not for how long.
-    requests = round(count_up(TRIAL_REQUESTS)[0] * seconds)
+    trial = TRIAL_REQUESTS_OF_CLIENT * clients
+    requests = round(count_up(trial)[0] * seconds)
     figures = count_up(requests)
     counted = int(_run(lab, "redis-cli", "EVAL", SUM_OF_ALL, 0))
-    if counted != TRIAL_REQUESTS + requests:
-        raise LabError(f"Redis counted {counted} of {TRIAL_REQUESTS + requests} requests.")
+    if counted != trial + requests:
+        raise LabError(f"Redis counted {counted} of {trial + requests} requests.")
     return figures

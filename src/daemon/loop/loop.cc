@@ -96,6 +96,8 @@ void Loop::run() {
     environment_.deliver_seat_messages(ready(kSeats), node_);
     read_mailboxes();
     if (stop.received()) node_.leave();
+    node_.set_stopping(environment_.stop_watch().is_stopping() ||
+                       environment_.restart_watch().is_ending());
     if (now >= memory_look_at_) look_at_memory(now);
     if (environment_.stop_watch().must_end(now))
       return environment_.stop_watch().leave_last_word(node_);

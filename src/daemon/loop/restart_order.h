@@ -36,6 +36,8 @@ class RestartWatch {
 
   // Says when to call again.
   Time advance(Time now);
+  // The guest is about to be ended for an order.
+  bool is_ending() const { return quiet_until_.has_value(); }
   // Says whether it has kept that write back.
   bool holds_back(uint64_t id, const io::EtcdRequest& request);
   // Of the order that is to be carried out.

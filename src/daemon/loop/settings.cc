@@ -63,6 +63,7 @@ replica::Settings replica_settings(const config::Config& config) {
       .stores = config.storage.is_on(),
       .logs_input = config.storage.mode == config::StorageMode::kLog,
       .logs_unread_code = config.storage.log_unread_code,
+      .waits_only_for_syncs = config.storage.mode == config::StorageMode::kFsync,
       .save_beside_log_every = config.storage.checkpoint_every,
       .checkpoint_spacing = periodic ? config.checkpoint.period : config.checkpoint.spacing,
       .heartbeat = config.timing.heartbeat,

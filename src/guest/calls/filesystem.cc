@@ -2,6 +2,7 @@
 
 #include "guest/calls/call.h"
 #include "guest/core/kernel.h"
+#include "guest/core/syncs.h"
 #include "guest/files/descriptors.h"
 #include "guest/filesystem/attributes.h"
 #include "guest/filesystem/changes.h"
@@ -117,8 +118,10 @@ std::optional<long> serve_filesystem_call(long number, const long* arguments) {
     case SYS_readahead:
       return call(sys_fsync, arguments);
     case SYS_syncfs:
+      syncs::note();
       return find_file(arguments[0]) == nullptr ? -EBADF : 0;
     case SYS_sync:
+      syncs::note();
       return 0;
 
     default:

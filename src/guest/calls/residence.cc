@@ -5,6 +5,7 @@
 #include "guest/core/kernel.h"
 #include "guest/core/resource_limits.h"
 #include "guest/core/slots.h"
+#include "guest/core/syncs.h"
 #include "guest/core/window.h"
 #include "guest/filesystem/file_mappings.h"
 #include "guest/filesystem/shared_memory.h"
@@ -45,6 +46,7 @@ long sys_msync(uintptr_t address, size_t bytes, int flags) {
     return -EINVAL;
   }
   note_stores_to_files(address, bytes);
+  if ((flags & MS_SYNC) != 0) syncs::note();
   if (slots::is_shared(address)) shared_memory::note_stores(address, bytes);
   return check_mapped(address, bytes);
 }

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "guest/core/gauges.h"
 #include "guest/core/machine.h"
+#include "guest/core/syncs.h"
 #include "guest/filesystem/inotify.h"
 
 namespace abreast::guest::file_server {
@@ -210,6 +211,7 @@ void Session::answer_on_handle(const FileCall& call, Node& file, Bytes payload) 
       return read(call, file, call.offset, call.length);
     case Kind::kWrite:
       result = write(call, file);
+      syncs::note();  // the mount doesn't say how its caller opened the file
       break;
     case Kind::kAllocate:
       if (!is_range(call.offset, call.length)) return reply(call.number, -EINVAL);
@@ -229,7 +231,8 @@ void Session::answer_on_handle(const FileCall& call, Node& file, Bytes payload) 
       return reply(call.number, 0, bytes_of(files_.test_lock(call.handle, call.other, *wanted)));
     case Kind::kLock:
       return wanted ? lock(call, *wanted) : reply(call.number, -EINVAL);
-    default:  // kSync: each write was safe before its reply left
+    default:  // kSync
+      syncs::note();
       break;
   }
   reply(call.number, result);

@@ -5,6 +5,7 @@
 
 #include "guest/core/process.h"
 #include "guest/core/resource_limits.h"
+#include "guest/core/syncs.h"
 #include "guest/files/descriptors.h"
 #include "guest/files/transfer.h"
 #include "guest/files/waiting.h"
@@ -91,6 +92,7 @@ long transfer_at(StoredFile& file, bool writing, Buffers& buffers, int64_t offse
       rest = Buffers(nullptr, 0);  // others may have seen the earlier steps, so those count
     }
     if (count < 0) return total > 0 ? total : count;
+    if (writing && file.syncs_each_write()) syncs::note();
     buffers = rest;
     total += count;
     if (total == room) buffers = Buffers(nullptr, 0);  // a short write, which raises no signal
@@ -364,6 +366,7 @@ long sys_getdents64(int fd, uint8_t* entries, size_t bytes) {
 }
 
 long sys_fsync(int fd) {
+  syncs::note();
   return find_file_of<StoredFile>(fd) == nullptr ? wrong_file(fd, EINVAL) : 0;
 }
 

@@ -1,6 +1,8 @@
 // An open file or folder, whoever holds it, and the calls that work on its descriptor.
 #pragma once
 
+#include <fcntl.h>
+
 #include "guest/files/file.h"
 #include "guest/filesystem/node.h"
 
@@ -30,6 +32,7 @@ class StoredFile : public File {
   // As getdents64().
   [[nodiscard]] virtual long list(MutableBytes) { return -ENOTDIR; }
   Node& node() const { return node_; }
+  bool syncs_each_write() const { return (idle_flags_ & O_DSYNC) != 0; }  // O_SYNC includes it
 
  protected:
   int64_t position_ = 0;

@@ -46,7 +46,7 @@ Saved Durability::follow(const store::Term& term, bool is_enrolled) {
   const uint64_t by_commit = clearance_.through(is_enrolled ? own : 0);
   // The primary's log knows nothing of the gaps that comparing has made in this one.
   const uint64_t by_log = std::min(clearance_.with_backups_log, log_.synced_through(by_commit));
-  safe_through_ = std::max(by_commit, by_log);
+  safe_through_ = std::max({by_commit, by_log, is_enrolled ? clearance_.with_twin : 0});
   const uint64_t cleared = std::min(by_commit, twin_has_);
   // The primary's disk may have left commits out, so the anchor must reach one that it reported.
   if (primarys_next_ == primarys_reached_) primarys_next_ = clearance_.primarys;
@@ -64,12 +64,14 @@ void Durability::on_partner(bool is_in_step) {
 
 void Durability::on_partner_gone() {
   partners_.reset();
+  sync_points_.allow(false);
   is_paired_ = false;
   twin_has_ = 0;
   has_lost_partner_ = true;
 }
 
-void Durability::on_guest_consumed(const wire::Consumed& consumed) {
+void Durability::on_guest_consumed(const wire::Consumed& consumed, bool has_order) {
+  sync_points_.on_consumed(consumed.batch, consumed.has_not_synced == 0 || has_order);
   readable_from_ = consumed.has_sole_file != 0 ? UINT64_MAX
                    : awaits_file()             ? consumed.batch
                                                : readable_from_;
@@ -112,7 +114,11 @@ void Durability::lead(const Situation& situation) {
   const bool twins_suffice =
       clearance_.with_backup == UINT64_MAX && !is_stored && partners_->state == DiskHealth::kNone;
   safe_through_ = twins_suffice ? UINT64_MAX : std::max(cleared, last_cleared_);
-  if (cleared > last_cleared_ || situation.covered <= safe_through_ || logs_lead_on_from(cleared))
+  sync_points_.allow(settings_.waits_only_for_syncs && is_paired_ && situation.is_steady &&
+                     !awaits_file());
+  clearance_.with_twin = sync_points_.open_through(cleared);
+  if (cleared > last_cleared_ || situation.covered <= safe_through_ || logs_lead_on_from(cleared) ||
+      sync_points_.needs_nothing_after(cleared))
     moved_at_ = clocks_.awake;
   if (cleared == UINT64_MAX) return;
   ABREAST_CHECK(cleared <= situation.last_cut);

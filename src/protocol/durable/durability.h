@@ -8,6 +8,8 @@
 // Invariant (P7): while the record names a disk, each such batch is also whole on some disk. Two
 // holders are enough for that unless a replica has no storage.
 //
+// With storage.mode = "fsync" a pair's guests hold what the server has not synced: see SyncPoints.
+//
 // Only commits of the record's epoch count, since votes compare epochs first. A joiner counts only
 // once the record names it, since until then its guest can't claim the service.
 //
@@ -16,6 +18,7 @@
 
 #include "protocol/durable/input_log.h"
 #include "protocol/durable/keeper_choice.h"
+#include "protocol/durable/sync_points.h"
 
 namespace abreast::replica {
 
@@ -32,7 +35,8 @@ class Durability {
     bool is_paired = false;      // the record names the partner
     bool files_are_held = true;  // by a second seat: see FileCopies
     uint64_t last_cut = 0;
-    uint64_t covered = 0;  // see OutputGate
+    uint64_t covered = 0;   // see OutputGate
+    bool is_steady = true;  // no stop, restart or deploy is under way
   };
 
   // All of these must outlive it.
@@ -61,7 +65,10 @@ class Durability {
   void on_partner(bool is_in_step);
   void on_partners(const Saved& saved) { partners_.value() = saved; }
   void on_partner_gone();
-  void on_guest_consumed(const wire::Consumed& consumed);
+  void on_guest_consumed(const wire::Consumed& consumed, bool has_order = false);
+  // Says whether output may leave ahead of that commit.
+  bool on_cut(uint64_t batch) { return sync_points_.on_cut(batch); }
+  const SyncPoints& sync_points() const { return sync_points_; }
   bool awaits_file() const { return readable_from_ == UINT64_MAX; }
   void lead(const Situation& situation);
   const Clearance& clearance() const { return clearance_; }
@@ -117,6 +124,7 @@ class Durability {
   store::Position anchor_;
 
   KeeperChoice keeper_{environment_, clocks_};
+  SyncPoints sync_points_;
   std::optional<Saved> partners_;  // from its first cut on
   bool is_paired_ = false;
   bool is_alone_ = false;

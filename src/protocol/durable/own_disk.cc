@@ -15,12 +15,14 @@ constexpr size_t kMaxTimedCheckpoints = 1024;
 constexpr int kStepsToMedian = 32;
 
 constexpr const char* kIsArchive = "is_archive";
+constexpr const char* kMayBeOutrun = "may_be_outrun";
 constexpr const char* kIsUnwitnessed = "is_unwitnessed";
 
 std::string encode_description(const ServiceDescription& service) {
   nlohmann::json json = service;
   if (service.is_archive) json[kIsArchive] = true;
   if (service.is_unwitnessed) json[kIsUnwitnessed] = true;
+  if (service.may_be_outrun) json[kMayBeOutrun] = true;
   return json_text(json);
 }
 
@@ -30,6 +32,7 @@ std::optional<ServiceDescription> decode_description(const std::string& text) {
   const nlohmann::json json = nlohmann::json::parse(text);
   service->is_archive = json.contains(kIsArchive);
   service->is_unwitnessed = json.contains(kIsUnwitnessed);
+  service->may_be_outrun = json.contains(kMayBeOutrun);
   return service;
 }
 
@@ -85,10 +88,13 @@ store::Manifest OwnDisk::make_manifest(const store::Term& term, const Cut& cut,
                            .lineage = term.lineage};
   const auto event = history_.empty() ? std::nullopt : std::optional(history_.back());
   const bool witness_changed = std::exchange(was_unwitnessed_, is_unwitnessed_) != is_unwitnessed_;
-  if (std::exchange(last_event_, event) != event || witness_changed || manifest.replaces_table) {
+  const bool is_outrun = cut.may_be_outrun != 0;
+  const bool outrun_changed = std::exchange(is_outrun_, is_outrun) != is_outrun;
+  if (std::exchange(last_event_, event) != event || witness_changed || outrun_changed ||
+      manifest.replaces_table) {
     manifest.description =
         encode_description({settings_.name, secret_, environment_.guest_fingerprint(),
-                            settings_.mode, history_, false, is_unwitnessed_});
+                            settings_.mode, history_, false, is_unwitnessed_, is_outrun});
   }
   for (const lockstep::Offset& each : offsets)
     manifest.rows.push_back({each.tuple.packed(), each.incarnation, each.guest_minus_wire});

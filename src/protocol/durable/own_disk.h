@@ -23,6 +23,8 @@ struct ServiceDescription {
   bool is_archive = false;
   // The arbiter was not hearing how far this disk had come, so it can't show that any is missing.
   bool is_unwitnessed = false;
+  // Clients may know a later state, so only its files are of use. See SyncPoints.
+  bool may_be_outrun = false;
 };
 std::string encode_description(const ServiceDescription& service);
 std::optional<ServiceDescription> decode_description(const std::string& text);
@@ -99,6 +101,7 @@ class OwnDisk {
   std::deque<store::Manifest> aside_;              // bounded by the checkpoints in flight
   std::optional<uint64_t> told_ticket_;            // the last, unless that is left out
   store::Descent descent_;                         // of the last that this machine has made
+  bool is_outrun_ = false;                         // by the last description
   bool is_awaited_ = false;
   bool is_unwitnessed_ = false;
   bool was_unwitnessed_ = false;  // by the last description

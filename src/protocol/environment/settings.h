@@ -72,10 +72,11 @@ struct Settings {
   bool pause_when_alone = false;
   bool restarts_server = false;  // see config::Guest::restart
   bool pause_without_arbiter = false;
-  bool stores = false;            // see StorePort
-  std::string key_digest;         // tells this machine's storage key from any other
-  bool logs_input = false;        // see InputLog
-  bool logs_unread_code = false;  // see config::Storage
+  bool stores = false;                // see StorePort
+  std::string key_digest;             // tells this machine's storage key from any other
+  bool logs_input = false;            // see InputLog
+  bool logs_unread_code = false;      // see config::Storage
+  bool waits_only_for_syncs = false;  // see SyncPoints
   Duration save_beside_log_every = kDefaultSaveBesideLogEvery;
 
   Duration checkpoint_spacing = kDefaultCheckpointSpacing;  // in periodic mode, the period

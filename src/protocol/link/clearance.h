@@ -35,6 +35,7 @@ struct Clearance {
   uint64_t primarys = 0;          // what the primary holds whole
   DiskHealth primarys_disk = DiskHealth::kPrompt;
   uint64_t awaits_backups_disk = 0;
+  uint64_t with_twin = 0;  // as far as the backup's guest has it too: see SyncPoints
 
   uint64_t through(uint64_t backups) const {
     return std::max(without_backup, std::min(with_backup, backups));

@@ -122,6 +122,7 @@ struct Cut {
   uint32_t is_out_of_step = 0;  // the twins' timers may be: see RunawayGuard
   uint32_t is_in_doubt = 0;     // likewise
   wire::Digests digests;
+  uint64_t may_be_outrun = 0;  // see SyncPoints
 };
 
 // Some of its table of connections, ahead of the first cut. It has released all that is in there.

@@ -104,6 +104,8 @@ class Node {
   // An operator wants this process to end. A primary switches over, once it has a backup to switch
   // to. A backup has itself dropped. Until may_end(), the replica does all that it would have done.
   void leave();
+  // The whole service is about to stop or restart, so its disks should have all that clients know.
+  void set_stopping(bool is_stopping) { replica_.is_stopping = is_stopping; }
   // What the arbiter now has of that kind.
   void on_restart_order(const std::optional<RestartOrder>& order);
   // False if the machine has no shadow, and to fill one would run it out of memory. A primary then

@@ -354,6 +354,7 @@ void Primary::issue_batch(uint8_t flags, Batcher::Brings brings) {
   if (batcher_.mirroring()) input_log_.on_input(bytes);
   if (!is_cut) return;
   last_cut_ = {header.number, header.stamp_ns};
+  last_cut_.may_be_outrun = durability_.on_cut(header.number) ? 1 : 0;
   last_cut_at_ = replica_.clocks.now;
   save_is_requested_ = false;
   if (is_backups_cut) checkpointer_->cut(header, paused());
@@ -445,7 +446,7 @@ void Primary::on_guest_output(const Output& output) {
 
 void Primary::on_guest_consumed(const wire::Consumed& consumed) {
   has_listened_ |= consumed.not_listening == 0;
-  durability_.on_guest_consumed(consumed);
+  durability_.on_guest_consumed(consumed, consumed.batch <= last_orders_batch_);
   if (durability_.awaits_file()) update_clearance();  // ahead of this batch's Cut, if it is one
   server_has_ended_ = consumed.phase == wire::ServerPhase::kEnded;
   guest_consumed_at_ = replica_.clocks.awake;
@@ -477,6 +478,7 @@ void Primary::on_guest_parked() {
   std::optional<Cut> cut = checkpointer_ ? checkpointer_->capture(describe) : std::nullopt;
   if (!cut) return guest_.resume();
   cut->may_be_dying = last_cut_.may_be_dying;
+  cut->may_be_outrun = last_cut_.may_be_outrun;
   cut->is_in_doubt = runaway_guard_.sound_batch() < cut->batch;
   cut->digests = replica_.environment.guest_digests();
   cut->release = replica_.environment.guest_release().id;

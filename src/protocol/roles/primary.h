@@ -119,7 +119,7 @@ class Primary : public Role {
   void restart_saving();
   void watch_for_death(const wire::Consumed& consumed);
   void log_batch(const wire::Consumed& consumed);
-  bool output_leaves_by_log() const;
+  bool output_outruns_cuts() const;
   void try_next_suspect();
   void tell_of_convictions();
   void hand_on(const CrashTrial& trial);

@@ -21,13 +21,15 @@ void Primary::update_clearance() {
                     .is_paired = stage_ >= PartnerStage::kEnrolled,
                     .files_are_held = files_are_held(),
                     .last_cut = last_cut_.batch,
-                    .covered = gate.covered()});
+                    .covered = gate.covered(),
+                    .is_steady = !replica_.is_stopping && !deploy_.is_under_way()});
   seats.note_cleared(durability_.cleared());
   gate.open_through(durability_.safe_through());
   replica_.outflow.set_alone(durability_.is_alone());
   answer_waits_.on_gate(
-      {std::max(durability_.safe_through(), durability_.clearance().with_backups_log),
-       !output_leaves_by_log(), partner_releases()},
+      {std::max({durability_.safe_through(), durability_.clearance().with_backups_log,
+                 durability_.clearance().with_twin}),
+       !output_outruns_cuts(), partner_releases()},
       replica_.clocks.now);
   if (partner_releases() && !is_demoted()) send_clearance();
   const std::string& keeper = durability_.keeper().name();
@@ -122,9 +124,11 @@ void Primary::log_batch(const wire::Consumed& consumed) {
     peer_->send(0, facts);
 }
 
-// Or it will, once the checkpoints that have been cut are on the disks.
-bool Primary::output_leaves_by_log() const {
-  return durability_.logs_lead_on_from(last_cut_.batch);
+// By the input log, or because the server has not synced. Or it will, once the checkpoints that
+// have been cut are on the disks.
+bool Primary::output_outruns_cuts() const {
+  return durability_.logs_lead_on_from(last_cut_.batch) ||
+         durability_.sync_points().needs_nothing_after(last_cut_.batch);
 }
 
 // When the disks, or a keeper, next need a checkpoint.
@@ -136,10 +140,11 @@ Time Primary::next_save() const {
     const bool is_wanted = durability_.anchor_is_old() || (save_is_requested_ && !has_cut());
     return is_wanted ? again_at : Time::max();
   }
-  const bool is_requested = save_is_requested_ || durability_.keeper().wants_checkpoint();
+  const bool is_requested = save_is_requested_ || durability_.keeper().wants_checkpoint() ||
+                            durability_.sync_points().wants_cut();
   const uint64_t needed = replica_.outflow.gate().covered();
   const Duration spacing = replica_.settings.checkpoint_spacing;
-  if (needed > last_cut_.batch && output_leaves_by_log() && !is_requested)
+  if (needed > last_cut_.batch && output_outruns_cuts() && !is_requested)
     return last_cut_at_ + replica_.settings.save_beside_log_every;
   if (needed > last_cut_.batch || is_requested) {
     // The disk sets the pace: an earlier checkpoint would only have waited for it.
@@ -179,7 +184,7 @@ Time Primary::keep_saving() {
   const bool is_due = replica_.clocks.now >= due;
   if (has_cut() && is_due) {
     checkpointer_->request_for_disks(replica_.outflow.gate().covered() > last_cut_.batch &&
-                                     !output_leaves_by_log());
+                                     !output_outruns_cuts());
   }
   if (saves_alone()) replica_.environment.keep_saving_image();
   return is_due ? Time::max() : due;
@@ -287,7 +292,7 @@ Obstacle Primary::disks_obstacle() const {
 }
 
 void Primary::describe_disks(Status& status) const {
-  status.uses_input_log = output_leaves_by_log();
+  status.uses_input_log = input_log_.is_on() && output_outruns_cuts();
   status.has_unsaved_order = durability_.safe_through() < last_orders_batch_;
   status.keeper = durability_.keeper().name();
   if (const std::string& trouble = durability_.keeper().status().trouble;

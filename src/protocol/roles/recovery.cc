@@ -563,10 +563,11 @@ void Recovery::on_loaded() {
 
 // The disk keeps the old state until it has a whole one of the new server's.
 void Recovery::claim_or_restart() {
-  const bool is_wanted = step_ != Step::kRestarting && (is_restart_ || is_restart_ordered());
+  const bool is_wanted =
+      step_ != Step::kRestarting && (is_restart_ || is_restart_ordered() || is_outrun());
   const bool has_tried =
       std::exchange(replica_.restart_tried_in, std::nullopt) == record_.value().epoch;
-  if (is_wanted && has_tried) {
+  if (is_wanted && has_tried && !is_outrun()) {
     replica_.environment.log("The server could not be started anew, so the old one goes on.");
     is_restart_ = false;
     gives_up_restart_ = true;
@@ -685,7 +686,8 @@ void Recovery::win() {
   take_up_checkpoint();
   if (is_restart_) {
     // The new server needs none of the rest that a Primary does for a revival.
-    if (is_revival()) environment.random_bytes(replica_.secret);
+    // An outrun state has drawn more than it remembers.
+    if (is_revival() || is_outrun()) environment.random_bytes(replica_.secret);
     environment.seed_guest();
     replica_.crash_trial.dismiss();
   } else if (replay_.value().is_empty()) {

@@ -101,6 +101,8 @@ class Recovery {
   std::optional<std::string> lack_of_second() const;
   Record claimed() const;
   bool is_restart_ordered() const;
+  // Its memory must not serve, unless an operator has said so.
+  bool is_outrun() const { return service().may_be_outrun && !is_revival(); }
   void claim();
   void pursue_claim();
   void claim_or_restart();

@@ -102,6 +102,7 @@ struct Replica {
   store::Term was_replica_in;                 // the last in which it gave that place up
   std::optional<RestartOrder> restart_order;  // the latest, which may be void
   bool leaving = false;                       // see Node::leave()
+  bool is_stopping = false;                   // the whole service
   bool has_room_for_shadow = true;            // see Node::set_room_for_shadow()
 
   // These are all made afresh on becoming a spare. A spare has no session, and at first no guest.

@@ -245,7 +245,8 @@ struct Consumed {
   // No other machine is known to be able to read one of the server's open files: see
   // guest/filesystem/disk/sole_files.h.
   uint8_t has_sole_file : 1 = 0;
-  uint8_t unused : 6 = 0;
+  uint8_t has_not_synced : 1 = 0;  // any file, since the last of these: see guest/core/syncs.h
+  uint8_t unused : 5 = 0;
   uint64_t batch = 0;
   int64_t next_timer_ns = 0;  // the stamp at which it next wants a batch; INT64_MAX for never
   uint8_t handles_fault = 0;  // a handler for a fault has begun within the last second, and runs
