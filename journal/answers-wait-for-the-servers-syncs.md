@@ -1,5 +1,7 @@
 # Answers may wait only for the server's own syncs
 
+> **A draft.** It has never been compiled, and none of its tests or benchmarks (`redis-one`, `redis-syncs`) has run.
+
 **The problem.** A database syncs what matters, and expects to lose the rest. With `checkpoint` each of its answers waits for two disks, reads too, so a client that waits for each answer is far slower than on Linux.
 
 **The rule** is in [`SyncPoints`](../src/protocol/durable/sync_points.h). The guest says of each batch whether the server has synced. A pair's output leaves on the twins' agreement, as far as the batch before the first sync that no cleared commit has.

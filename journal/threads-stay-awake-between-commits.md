@@ -52,3 +52,5 @@ So a short slice adds nothing to yielding, and was not kept. The same four trial
 **The yields have been timed, but no system test has run with them.** On a core that a stranger keeps busy, a thread that has yielded may wait for a tick, where one that spun on would not.
 
 **Left.** At 300 requests a second an answer still takes twice what it does at 2,000, since a dozen threads each wake a core that has halted. A keeper's threads and the input log's still sleep at once.
+
+Some seconds of a minute's main load still wait for up to 150 ms. That was not traced. One suspect is the zeros of the blanks, which double what a store writes until its first compaction has ended, and again after each restore point.
