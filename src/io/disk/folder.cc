@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "base/check.h"
 #include "base/sync.h"
 #include "io/disk/abandoned.h"
 #include "io/disk/still_named.h"
@@ -14,8 +15,6 @@ namespace abreast::disk {
 namespace {
 
 constexpr const char* kDraft = "draft";
-constexpr size_t kWriteAheadFromBytes = 128 << 10;
-constexpr uint64_t kMostCachedBytes = 1 << 20;
 
 class InUse : public Error {
  public:
@@ -96,6 +95,7 @@ std::vector<std::string> Folder::list() {
 
 void Folder::create(const std::string& name, Bytes contents) {
   const std::string path = path_of(name);
+  last_created_.reset();
   close_all();
   check_place();
   const std::optional<std::string> blank = blanks_.value().take();
@@ -103,40 +103,41 @@ void Folder::create(const std::string& name, Bytes contents) {
   const bool has_blank =
       blank && renameat(folder_.get(), blank->c_str(), folder_.get(), kDraft) == 0;
   const int flags = O_RDWR | O_CLOEXEC | (has_blank ? 0 : O_CREAT | O_TRUNC);
-  const auto draft = std::make_shared<const Descriptor>(
-      or_throw(openat(folder_.get(), kDraft, flags, 0600), "create " + path));
-  write_all(draft->get(), contents, path);
-  or_throw(fdatasync(draft->get()), "sync " + path);
+  Descriptor draft(or_throw(openat(folder_.get(), kDraft, flags, 0600), "create " + path));
+  write_all(draft.get(), contents, path);
+  or_throw(fdatasync(draft.get()), "sync " + path);
   const Descriptor replaced = hold_blocks(path);
   or_throw(renameat(folder_.get(), kDraft, folder_.get(), name.c_str()), "create " + path);
   or_throw(fsync(folder_.get()), "sync " + path_.string());
-  const std::lock_guard lock(mutex_);
-  files_[name] = draft;
+  last_created_.emplace(std::move(draft), path);
 }
 
 void Folder::append(const std::string& name, Bytes bytes) {
-  const File file = open(name);
-  write_all(file->get(), bytes, path_of(name));
-  cached_bytes_ += bytes.size();
-  // The disk can then work while the next frame is sealed. Any error shows at the sync.
-  if (bytes.size() >= kWriteAheadFromBytes)
-    sync_file_range(file->get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  ABREAST_CHECK(is_last_created(name));
+  last_created_.value().append(bytes);
 }
 
-// The log is read only after a restart, so it has no claim on the machine's memory.
 void Folder::sync(const std::string& name) {
-  const File file = open(name);
-  or_throw(fdatasync(file->get()), "sync " + path_of(name));
-  if (!is_still_named(*file, path_of(name))) {
-    check_place();
-    throw removed_while_in_use(path_of(name));
-  }
-  if (cached_bytes_ < kMostCachedBytes) return;
-  cached_bytes_ = 0;
-  drop_cache(name);
+  if (!is_last_created(name)) return sync_file(*open(name), path_of(name));
+  Appender& last = last_created_.value();
+  last.write_gathered();
+  sync_file(last.file(), last.path());
 }
 
+void Folder::sync_file(const Descriptor& file, const std::string& path) {
+  or_throw(fdatasync(file.get()), "sync " + path);
+  if (is_still_named(file, path)) return;
+  check_place();
+  throw removed_while_in_use(path);
+}
+
+bool Folder::is_last_created(const std::string& name) const {
+  return last_created_ && last_created_->path() == path_of(name);
+}
+
+// No later sync may bring a commit to the disk that a survey has not seen.
 void Folder::drop_cache(const std::string& name) {
+  if (is_last_created(name)) last_created_.value().write_behind();
   posix_fadvise(open(name)->get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
@@ -144,6 +145,7 @@ void Folder::drop_cache(const std::string& name) {
 void Folder::remove(const std::string& name) {
   before_removal();
   close(name);
+  if (is_last_created(name)) last_created_.reset();
   const std::string blank = Blanks::new_name();
   if (renameat(folder_.get(), name.c_str(), folder_.get(), blank.c_str()) == 0)
     return blanks_.value().adopt(blank);

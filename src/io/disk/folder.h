@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/descriptor.h"
+#include "io/disk/appender.h"
 #include "io/disk/blanks.h"
 #include "protocol/store/disk.h"
 
@@ -42,6 +43,8 @@ class Folder final : public store::Disk {
 
   void attach();
   void check_place();
+  void sync_file(const Descriptor& file, const std::string& path);
+  bool is_last_created(const std::string& name) const;
   File open(const std::string& name);
   void close(const std::string& name);
   void close_all();
@@ -50,8 +53,8 @@ class Folder final : public store::Disk {
   const std::filesystem::path path_;
   Descriptor folder_;
   std::mutex mutex_;
-  std::map<std::string, File> files_;  // only the last that was created can be written
-  uint64_t cached_bytes_ = 0;
+  std::map<std::string, File> files_;  // for reading
+  std::optional<Appender> last_created_;
   std::optional<Blanks> blanks_;  // once it is attached
 };
 

@@ -85,6 +85,27 @@ TEST_F(FolderTest, KeepsWhatItWasGivenForTheNextProcess) {
   EXPECT_THROW(folder.read("two", 0, bytes), Error);
 }
 
+TEST_F(FolderTest, ASyncWritesAllThatWasAppendedOverWhatAReaderHasCached) {
+  Folder folder(path_);
+  folder.create("old", Buffer(kFileBytes, 7));
+  folder.remove("old");
+  ASSERT_TRUE(comes_true([&] { return folder.blank_bytes() == kFileBytes; }));
+  Buffer expected(store::kBlockBytes, 1);
+  folder.create("log", expected);
+  Buffer bytes(kFileBytes);
+  ASSERT_TRUE(folder.read("log", 0, bytes));
+  for (const size_t blocks : {1, 7, 248, 600, 3}) {
+    const Buffer more(blocks * store::kBlockBytes, static_cast<uint8_t>(blocks));
+    folder.append("log", more);
+    append(expected, more);
+    if (blocks != 7 && blocks != 3) continue;
+    folder.sync("log");
+    bytes.resize(expected.size());
+    ASSERT_TRUE(folder.read("log", 0, bytes));
+    EXPECT_TRUE(bytes == expected);
+  }
+}
+
 TEST_F(FolderTest, AReplacedFileKeepsItsBlocksUntilNoPowerCutCanBringItBack) {
   Folder folder(path_);
   folder.create("promise", Buffer{1});
@@ -107,6 +128,7 @@ TEST_F(FolderTest, ARemovedFileLosesItsHeaderAndIsOverwrittenByTheNext) {
   ASSERT_TRUE(comes_true([&] { return folder.blank_bytes() == kFileBytes; }));
   folder.create("new", Buffer{1});
   folder.append("new", Buffer{2});
+  folder.drop_cache("new");
   EXPECT_EQ(folder.size("new"), kFileBytes);
   Buffer bytes(3);
   EXPECT_TRUE(folder.read("new", 0, bytes));

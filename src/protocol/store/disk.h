@@ -19,7 +19,8 @@ class Disk {
   // The file either doesn't exist or has `contents`, whenever the power fails. On return it has.
   // If it was a blank, any bytes may follow those, and appends overwrite them.
   virtual void create(const std::string& name, Bytes contents) = 0;
-  // Only to the file that was created last.
+  // Only to the file that was created last, and in whole blocks if that had whole blocks. A reader
+  // may see them only after sync() or drop_cache(), and until then create() may drop them.
   virtual void append(const std::string& name, Bytes bytes) = 0;
   // It fails too if the next process would not find the file.
   virtual void sync(const std::string& name) = 0;
