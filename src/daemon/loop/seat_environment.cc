@@ -45,7 +45,7 @@ SeatEnvironment::SeatEnvironment(const config::Config& config, const config::Sto
       store_thread_(config.storage.is_on() && !config.is_keeper()
                         ? std::make_unique<disk::StoreThread>(config.storage.folder, key.bytes,
                                                               point_rules(config.storage),
-                                                              doorbell_)
+                                                              config.machine.spin, doorbell_)
                         : nullptr),
       keeping_limit_bytes_(room_for_keeping(config.storage)),
       keeper_threads_(

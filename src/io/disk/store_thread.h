@@ -13,7 +13,7 @@ class StoreThread {
   // `doorbell` is rung when the store's status changes, and must outlive it. Throws Error if
   // another process has the folder. One that can't be made or opened is a disk that is failing.
   StoreThread(const std::filesystem::path& folder, const store::Key& key, const PointRules& rules,
-              const Doorbell& doorbell);
+              Duration spin, const Doorbell& doorbell);
   ~StoreThread();
 
   store::Store& store() { return store_; }
@@ -22,7 +22,7 @@ class StoreThread {
   void take_point(Occasion occasion);
 
  private:
-  void run(const std::stop_token& stop);
+  void run(Duration spin, const std::stop_token& stop);
 
   const Doorbell& doorbell_;
   Doorbell wakeup_;

@@ -4,7 +4,7 @@
 #include <poll.h>
 #include <pthread.h>
 
-#include "base/spin.h"
+#include "base/vigil.h"
 #include "io/socket/sockets.h"
 
 namespace abreast::io {
@@ -92,9 +92,10 @@ void FrameSender::send_unfenced(Bytes frame) {
 
 void FrameSender::run(Duration spin) {
   pthread_setname_np(pthread_self(), "abreast-send");
+  Vigil vigil(spin);
   while (!stopping_) {
     if (send_batch(/*may_wait=*/true)) continue;
-    if (!spin_until([this] { return !reader_.empty() || stopping_; }, spin)) sleep();
+    vigil.wait([this] { return !reader_.empty() || stopping_; }, [this] { sleep(); });
   }
 }
 
