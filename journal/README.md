@@ -12,7 +12,7 @@ repeated at their own commits, and the designs that lost then survive only as de
 | **The protocol** | [the backup releases](release-from-the-backup.md), [header compression](header-compression.md), [parsing once](a-batch-is-parsed-once.md), [the main loops](the-main-loops-costs.md), [replay](replay-from-a-flooded-address.md), [one controller](one-controller.md), [load never costs a copy](load-never-costs-a-copy.md), [one large write](one-large-write-cost-a-copy.md), [a slower backup](a-slower-backup-sets-the-pace.md), [input merges](input-merges-in-a-backlog.md), [one queue](a-backlog-waits-in-one-queue.md), [a backlog merges](a-backlog-waits-where-it-merges.md), [a lease and the deadline](a-lease-never-outlasts-the-deadline.md), [comparing streams](comparing-streams.md), [small writes leave whole](small-writes-leave-whole.md), [offsets](offsets-from-the-incarnation.md), [the cut](cut-as-a-marked-batch.md), [leases and the arbiter](the-second-vote.md), [dialling out](dialling-out.md), [a dial's numbers](dial-numbers-rise.md), [GMAC for page hashes](gmac-for-page-hashes.md), [switching over](switching-over.md), [a timer that remembers](a-timer-that-remembers.md), [a resend echoes no timestamp](a-resend-echoes-no-timestamp.md), [SACK](sack-is-negotiated.md), [an unscaled window](our-window-is-not-scaled.md), [a mute backup](some-client-must-hear-the-backup.md), [UDP and DNS](udp-leaves-at-most-once.md), [the doctor's client](the-doctor-runs-a-real-client.md) |
 | **The guest** | [a server's own bug](a-servers-own-bug-costs-no-more-than-on-linux.md), [data belongs in a volume](data-belongs-in-a-volume.md), [the mount's contract](the-mounts-contract.md), [a mount hides no new file](a-mount-hides-no-new-file.md), [a process as an image](a-process-as-an-image.md), [driving lwIP](driving-lwip.md), [its stack](one-object-holds-tcp.md), [buffer pools](buffers-are-lent-from-pools.md), [entropy and TLS](entropy-that-never-repeats.md), [threads](threads-that-take-turns.md), [several cores](a-process-for-each-core.md), [their review](a-review-of-several-cores.md), [short stretches](short-stretches-stay-on-core-0.md), [their stacks](a-stack-for-each-threads-calls.md), [hangs](a-hang-that-finishes-batches.md), [guard pages](guard-pages.md), [a sparse image](a-sparse-image-counted-by-its-pages.md), [a page freed twice](a-page-was-freed-twice.md), [files](files-in-the-image.md), [one node for each file](one-node-for-each-file.md), [one owner for each path](one-owner-for-each-path.md), [fatal refusals](which-refusals-are-fatal.md), [stray signals](stray-signals-are-dropped.md), [clocks](a-monotonic-stamp-and-a-settable-time-of-day.md), [large files](large-files-are-compared-as-they-are-read.md), [a lone primary's](a-lone-primary-copies-what-it-opens.md), [bad pointers](a-call-that-faults-is-abandoned.md), [the mount](a-mount-is-a-tcp-client.md), [a restart](a-restart-is-a-recovery-with-a-new-guest.md), [our own TCP](a-tcp-of-our-own.md), [a twin that rests](the-twin-rests-in-a-storm.md), [the sale load](what-stops-the-sale-load.md), [leases](cores-serve-calls-from-leases.md), [races](races-are-left-to-checkpoints.md) |
 | **I/O and tools** | [HTTP](http-beside-the-main-loop.md), [link, port and etcd](link-packet-port-and-etcd-client.md), [the lab's network](the-labs-network.md), [the lab's disks](the-labs-disks.md), [one queue for a machine](one-queue-for-each-machine.md), [checking every answer](checking-every-answer-as-it-comes.md), [strangers](peers-show-a-pass-before-the-handshake.md) |
-| **Storage** | [restore points](a-restore-point-is-a-second-name.md), [rewinding](a-rewind-is-one-swap.md), [a replay is exact](a-replay-is-exact.md), [a redo log of the shadow](a-redo-log-of-the-shadow.md), [where output waits](output-waits-behind-the-comparator.md), [overlapping checkpoints](checkpoints-for-the-disks-overlap.md), [overwriting, and words](a-store-overwrites-its-files.md), [coming back from a disk](coming-back-from-a-disk.md), [the input log](the-input-log.md), [one judge of the latest state](one-judge-of-the-latest-state.md), [trying a crash](a-crash-is-tried-by-splitting-its-input.md) |
+| **Storage** | [restore points](a-restore-point-is-a-second-name.md), [rewinding](a-rewind-is-one-swap.md), [a replay is exact](a-replay-is-exact.md), [a redo log of the shadow](a-redo-log-of-the-shadow.md), [where output waits](output-waits-behind-the-comparator.md), [overlapping checkpoints](checkpoints-for-the-disks-overlap.md), [overwriting, and words](a-store-overwrites-its-files.md), [direct writes](one-direct-write-for-each-sync.md), [threads that stay awake](threads-stay-awake-between-commits.md), [coming back from a disk](coming-back-from-a-disk.md), [the input log](the-input-log.md), [one judge of the latest state](one-judge-of-the-latest-state.md), [trying a crash](a-crash-is-tried-by-splitting-its-input.md) |
 | **Fleets** | [claiming places](claiming-places.md), [fifty pairs, and a thousand](a-thousand-pairs.md) |
 | **Evidence** | [a reading of restarts, volumes and replays](a-reading-of-restarts-volumes-and-replays.md), [a review of the changed tests](a-review-of-the-changed-tests.md), [the gate keeps its verdicts](the-gate-keeps-its-verdicts.md), [a review of it, and of two limits](a-review-of-the-gate-and-two-limits.md), [the phases of the gate](the-gates-phases.md), [its failures](the-gate-explains-its-failures.md), [the check at `bcbca326`](a-check-of-the-promises-at-bcbca326.md), [at `af10064e`](a-check-of-the-promises-at-af10064e.md), [at `d448d301`](a-check-of-the-promises-at-d448d301.md), [at `d9eda699`](a-check-of-the-promises-at-d9eda699.md), [the closing checks](the-closing-checks.md), [the two gates' runs](runs-for-the-two-gates.md), [the operator's commands](checking-the-operators-commands.md), [rule 25, asserted and proved](the-gate-of-rule-25.md), [changed tests, read by others](the-changed-tests-read-by-others.md), [power cuts audited](auditing-power-cuts.md), [storage, pairing and volumes checked](an-independent-check-of-storage-pairing-and-volumes.md), [the check before 0.2.0](an-independent-check-before-0.2.0.md), [simulator](simulator.md), [scripted runs](scripted-runs.md), [an excuse reviewed](the-excuse-that-no-evidence-was-left.md), [its checks of overload](the-overloaded-simulator-is-strict-again.md), [changed tests](reviewing-changed-tests.md), [a verified pair that lost its backup](the-wait-for-a-reply-follows-the-hold-limit.md), [a start that held a core](nothing-holds-a-core-while-it-starts.md), [its rare failures](only-the-queue-probe-asks-in-the-services-name.md), [three unit tests that found bugs](three-rare-test-failures-were-bugs.md), [model](spin-model.md), [of three machines](a-model-of-three-machines.md), [fault tests](fault-tests.md), [fuzzing](fuzzing.md), [planted bugs](planted-bugs-are-patches.md), [independent review](independent-review.md), [auditing the chain](auditing-the-chain.md), [reading the runtime whole](reading-the-runtime-whole.md), [attacking the fixes](files-count-their-pages-and-keep-their-numbers.md), [pairs and disks](simulating-pairs-and-disks.md), [the last fresh seeds](tracing-the-last-fresh-seeds.md), [those before 0.2.0](fresh-seeds-before-0.2.0.md), [the runs for 0.2.0](runs-for-0.2.0.md) |
 | **Speed** | [where the main load's time goes](where-the-main-loads-time-goes.md), [what answers wait for](timing-what-answers-wait-for.md), [the baseline](baseline.md), [what limits one core](what-limits-a-pair-of-one-core.md), [real servers](real-servers-against-their-bare-rates.md), [runs while the primary released](runs-while-the-primary-released.md), [runs on a host that was not always calm](runs-on-a-host-that-was-not-always-calm.md), [finding dirty pages](finding-dirty-pages.md), [noting lines](the-runtime-notes-lines.md), [checkpoint spacing](checkpoint-spacing.md), [heavy dirtying](heavy-dirtying.md), [batched write-protect](sweeps.md), [parallel streams](lanes.md), [overload](overload.md), [a backup that skips](a-backup-that-skips.md), [resyncing under load](joining-under-load.md), [a resync outlasts a pause](a-resync-outlasts-a-pause.md), [a flood's SYN-ACKs wait](syn-acks-of-a-flood-wait.md), [a slow disk stops the arbiter](a-slow-disk-stops-the-arbiter.md), [a warm spare](a-warm-spare.md), [a cheaper request](a-cheaper-request.md), [more senders](more-senders-when-two-fall-behind.md), [patching stores](patching-stores.md), [patched loops](a-loop-notes-each-page-once.md), [a backlog before a cut](a-backlog-is-worked-off-before-a-cut.md), [a thread gives way](a-thread-with-a-backlog-gives-way.md), [a guest's turns](a-turn-answers-all-that-waited.md), [runs before storage](runs-before-storage.md), [a checkpoint's steps](where-a-checkpoints-time-goes.md) |

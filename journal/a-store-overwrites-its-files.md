@@ -1,5 +1,7 @@
 # A store overwrites its files, and logs words
 
+> **Partly superseded.** Writes are now [direct](one-direct-write-for-each-sync.md).
+
 **The problem.** [With overlapped checkpoints](checkpoints-for-the-disks-overlap.md), clients waited mostly for syncs. Each took 2.3 ms, and a request took 1,000 bytes of the disk, or 2,500 with compactions.
 
 ## What a sync costs
