@@ -57,8 +57,11 @@ FeedSender::Wait FeedSender::work(Time now) {
   // The spare's receiver takes nothing before the extents.
   if (state_ != State::kSurveying && !unconfirmed_as_of_ && now > pinged_at_ + kFeedPingEvery)
     ping(now, Time::min());
-  link_.flush(window_->size_bytes(now, link_.sent_bytes()));
-  const Wait for_spare{now + (link_.unsent_bytes() > 0 ? kLookForRoomEvery : kRoundEvery), true};
+  const bool is_neighbour = link_.least_round_trip() <= kRoundTripOfNeighbours;
+  link_.flush(is_neighbour ? std::nullopt
+                           : std::optional(window_->size_bytes(now, link_.sent_bytes())));
+  const Wait for_spare{now + (link_.unsent_bytes() > 0 ? kLookForRoomEvery : kRoundEvery), true,
+                       is_neighbour};
   if (link_.unsent_bytes() > kMaxUnsentBytes) return for_spare;
 
   if (state_ == State::kSurveying) {

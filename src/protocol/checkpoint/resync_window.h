@@ -19,6 +19,11 @@
 
 namespace abreast::checkpoint {
 
+// Between machines this close, the only queue is the sender's own, which its kernel keeps short. A
+// window would just keep the two ends from working ahead of each other. And a byte takes less time
+// to send than to save, so nothing is deferred or compressed.
+inline constexpr Duration kRoundTripOfNeighbours = 100us;
+
 class ResyncWindow {
  public:
   struct Allowance {
