@@ -26,6 +26,8 @@ constexpr size_t kPagesLikeAScan = 150;        // as ThreadPool weighs its jobs
 constexpr size_t kRangesInScan = 512;          // the kernel gathers so many at a time
 // A page that stays unprotected is compared at each cut, which costs about a tenth of a fault.
 constexpr size_t kOpenPagesAlwaysAllowed = 32;
+// Or a burst, such as a query that reads a whole table, would stay unprotected for good.
+constexpr size_t kMostHotPages = 256;
 
 // A page that Linux unmaps takes the sign of its write with it. That happens as it is swapped out,
 // and as a huge page is made or split.
@@ -106,7 +108,8 @@ class VesselScan::Tables {
     const size_t before = pages.size();
     find_unprotected(protects, pages);
     const size_t found = pages.size() - before;
-    if (open_pages_ == 0) hot_pages_ = std::exchange(is_new_, false) ? 0 : found;
+    if (open_pages_ == 0)
+      hot_pages_ = std::exchange(is_new_, false) ? 0 : std::min(found, kMostHotPages);
     open_pages_ = protects ? 0 : found;
   }
 
