@@ -32,6 +32,7 @@ The newest points are chosen first, and one that is too large by itself doesn't 
 
 **What points cost the p99 has not been.** Taking one writes almost nothing. But its files can't become blanks, so the store writes zeros in their place, which [has cost 0.7 ms](a-store-overwrites-its-files.md).
 The first periodic point comes after five minutes, so no shorter benchmark meets one. Compare `./run bench stored --set storage.point_every_s=4` with `--set storage.points_hours=0`. If it shows, an expired point's files could go back to the store as blanks.
+One try at that, with `--cards 1048576 --seconds 20 --disk plain`, told nothing, since the host stole 62 to 114 s in each run. Without points p99 was 144 and 58 ms, and a third run timed out. With them it was 139, 74 and 1,703, and that last run stalled for 3 s. `./run bench rewind` at its full 1 GiB did not end within 160 s on that host.
 
 `./run bench rewind --cards 1048576 --connections 2000 --rate 20000 --seconds 4 --disk plain` ran once, on ten cores of a crowded machine, with no time stolen. After each of three rewinds about 34,000 cards were as the load's ledger had them.
 The commands took 6.1 to 7.8 s, and the return from a power cut 3.0, so the target of twice that is missed. The copy is made by one thread, before the outage. From the replicas' end until the new epoch took 1.8 and 2.0 s in the two that were looked at.
