@@ -8,7 +8,7 @@ repeated at their own commits, and the designs that lost then survive only as de
 
 | | |
 |---|---|
-| **Bugs** | [every bug, fixed or open](bugs.md), [the list of promises and each check of it](promises.md), [what the fixes cost](what-the-fixes-cost.md) |
+| **Bugs** | [every bug, fixed or open](bugs/README.md), [the list of promises and each check of it](promises.md), [what the fixes cost](what-the-fixes-cost.md) |
 | **The protocol** | [the backup releases](release-from-the-backup.md), [header compression](header-compression.md), [parsing once](a-batch-is-parsed-once.md), [the main loops](the-main-loops-costs.md), [replay](replay-from-a-flooded-address.md), [one controller](one-controller.md), [load never costs a copy](load-never-costs-a-copy.md), [one large write](one-large-write-cost-a-copy.md), [a slower backup](a-slower-backup-sets-the-pace.md), [input merges](input-merges-in-a-backlog.md), [one queue](a-backlog-waits-in-one-queue.md), [a backlog merges](a-backlog-waits-where-it-merges.md), [a lease and the deadline](a-lease-never-outlasts-the-deadline.md), [comparing streams](comparing-streams.md), [small writes leave whole](small-writes-leave-whole.md), [offsets](offsets-from-the-incarnation.md), [the cut](cut-as-a-marked-batch.md), [leases and the arbiter](the-second-vote.md), [dialling out](dialling-out.md), [a dial's numbers](dial-numbers-rise.md), [GMAC for page hashes](gmac-for-page-hashes.md), [switching over](switching-over.md), [a timer that remembers](a-timer-that-remembers.md), [a resend echoes no timestamp](a-resend-echoes-no-timestamp.md), [SACK](sack-is-negotiated.md), [an unscaled window](our-window-is-not-scaled.md), [a mute backup](some-client-must-hear-the-backup.md), [UDP and DNS](udp-leaves-at-most-once.md), [the doctor's client](the-doctor-runs-a-real-client.md) |
 | **The guest** | [a server's own bug](a-servers-own-bug-costs-no-more-than-on-linux.md), [data belongs in a volume](data-belongs-in-a-volume.md), [the mount's contract](the-mounts-contract.md), [a mount hides no new file](a-mount-hides-no-new-file.md), [a process as an image](a-process-as-an-image.md), [driving lwIP](driving-lwip.md), [its stack](one-object-holds-tcp.md), [buffer pools](buffers-are-lent-from-pools.md), [entropy and TLS](entropy-that-never-repeats.md), [threads](threads-that-take-turns.md), [several cores](a-process-for-each-core.md), [their review](a-review-of-several-cores.md), [short stretches](short-stretches-stay-on-core-0.md), [their stacks](a-stack-for-each-threads-calls.md), [hangs](a-hang-that-finishes-batches.md), [guard pages](guard-pages.md), [a sparse image](a-sparse-image-counted-by-its-pages.md), [a page freed twice](a-page-was-freed-twice.md), [files](files-in-the-image.md), [one node for each file](one-node-for-each-file.md), [one owner for each path](one-owner-for-each-path.md), [fatal refusals](which-refusals-are-fatal.md), [stray signals](stray-signals-are-dropped.md), [clocks](a-monotonic-stamp-and-a-settable-time-of-day.md), [large files](large-files-are-compared-as-they-are-read.md), [a lone primary's](a-lone-primary-copies-what-it-opens.md), [bad pointers](a-call-that-faults-is-abandoned.md), [the mount](a-mount-is-a-tcp-client.md), [a restart](a-restart-is-a-recovery-with-a-new-guest.md), [our own TCP](a-tcp-of-our-own.md), [a twin that rests](the-twin-rests-in-a-storm.md), [the sale load](what-stops-the-sale-load.md), [overlap in a rest](checkpoints-overlap-while-the-twin-rests.md), [leases](cores-serve-calls-from-leases.md), [races](races-are-left-to-checkpoints.md) |
 | **I/O and tools** | [HTTP](http-beside-the-main-loop.md), [link, port and etcd](link-packet-port-and-etcd-client.md), [the lab's network](the-labs-network.md), [the lab's disks](the-labs-disks.md), [one queue for a machine](one-queue-for-each-machine.md), [checking every answer](checking-every-answer-as-it-comes.md), [strangers](peers-show-a-pass-before-the-handshake.md) |

@@ -45,4 +45,4 @@ Output that waits for the backup still has its deadline, and a queue of over 0.2
 ## What is left
 
 A wait of over 200 ms makes clients repeat themselves, at up to 25,000 packets a second, until their timers have learnt the delay. At 110,000 packets/s the pair is just on the wrong side of that.
-A guest's resend after a fault was not merged, until [bug 80](bug-80-a-simulated-network-drains-too-slowly.md) was fixed. The simulator doesn't pace, since its crowd is a fluid that no answer reaches.
+A guest's resend after a fault was not merged, until [bug 80](bugs/80-a-simulated-network-drains-too-slowly.md) was fixed. The simulator doesn't pace, since its crowd is a fluid that no answer reaches.

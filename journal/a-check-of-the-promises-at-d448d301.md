@@ -120,7 +120,7 @@ Some complaints were the harness's own. One dial failed because it had emptied t
 | C4 | held: a cut archive, a flipped bit, no confirmation and a living replica were each refused, and nothing changed |
 | C5 | held, in part: after `abreast restart` and a power cut the ledger had its full length. A client that only waited was not reset (910) |
 | C6 | held: as N3. Only the guilty connection was reset, which for a job was its machine's mount |
-| C7 | held through a failover, and for a mount. Broken by a power cut, which lifts the bar, as [bug 900's entry](bug-900-a-failover-lifted-the-bar.md) says |
+| C7 | held through a failover, and for a mount. Broken by a power cut, which lifts the bar, as [bug 900's entry](bugs/900-a-failover-lifted-the-bar.md) says |
 | C8 | held: both were refused, and the status named the risk. `init` was not run without storage |
 | C9 | held: `save` worked after `stop`, and was refused on a spare |
 | C10 | held: refused on both machines, also with `--yes` |

@@ -118,7 +118,7 @@ Some complaints were the harness's own. Its first stalls included the sleep of i
 | C4 | held: a cut archive, a flipped bit, no confirmation and a living replica were each refused, and nothing changed |
 | C5 | held for files, also with a kill or a power cut just afterwards. The resets that a restart owes can be lost: 1080 |
 | C6 | held: as N3. Only the guilty connection was reset |
-| C7 | held through a failover. Broken by a power cut, which lifts the bar, as [bug 900's entry](bug-900-a-failover-lifted-the-bar.md) says |
+| C7 | held through a failover. Broken by a power cut, which lifts the bar, as [bug 900's entry](bugs/900-a-failover-lifted-the-bar.md) says |
 | C8 | held: both were refused, and the status named the risk. `init` was not run without storage |
 | C9 | held: `save` worked after `stop`. Case `save-of-an-old-disk` |
 | C10 | held: refused on both machines, also with `--yes` |

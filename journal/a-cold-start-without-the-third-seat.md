@@ -37,7 +37,7 @@ A reader found these, and each is now a test in `seats_test.cc` and a mutant of 
 Each answer is on two machines. An old state can serve only if **one of the two goes back in time, and the other can't be asked**, because it is silent, wiped, or can't load. And even then:
 
 - **If the other is silent,** etcd must have been put back too, and to the last moment at which the remaining replica wrote to it, within 0.75 s. To the machines that are up, that is the very same as a power cut at that moment.
-- **If the other is wiped,** the disk must have gone back by less than 0.25 s. The third seat's floor shows any more. This is what is left of [bug 211](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md),
+- **If the other is wiped,** the disk must have gone back by less than 0.25 s. The third seat's floor shows any more. This is what is left of [bug 211](bugs/211-a-disk-that-has-lost-its-last-writes-can-serve.md),
   and as wide as it was with etcd's notices, but an outage of etcd no longer widens it. To close it, each answer would have to wait for a third sync.
 - **If the other has its disk, and says that it can't load it,** and only the two had the answer, the first must have gone back by less than 0.5 s.
 

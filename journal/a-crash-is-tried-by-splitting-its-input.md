@@ -1,6 +1,6 @@
 # A crash is tried by splitting its input
 
-**The problem.** [The first trial](bug-82-a-servers-own-bug-ends-both-twins.md) gave the last 1,024 senders of payload a checkpoint each, and blamed any death on the turn in which it came.
+**The problem.** [The first trial](bugs/82-a-servers-own-bug-ends-both-twins.md) gave the last 1,024 senders of payload a checkpoint each, and blamed any death on the turn in which it came.
 Outside testing found eight bugs in it within an hour: 610 to 612 and 614 to 618. It missed culprits, blamed bystanders, and took a fruitless search for proof against the state.
 
 **The design.** [CrashTrial](../src/protocol/durable/crash_trial.h) convicts only on an experiment with its control: the guest died with one sender's input, and then lived without it.
@@ -23,7 +23,7 @@ A real server that took 0.3 s to die showed a fourth. In periodic mode it is tak
 
 **Measured** on three crowded cores, with 18,000 connections, 20,000 requests a second offered, and a server that takes 0.3 s to die. One culprit was reset after 3.4 s and 2 crashes, and three together after 9.4 s and 4 crashes. Nobody else was reset. Those are single runs.
 
-**What is left.** A request that a checkpoint catches half done before the first crash still leaves a state that crashes by itself: that is bug 82. A message that a closing link loses costs one more crash. The simulator at first ended the control lane before the others, which hid [bug 940](bug-940-a-crash-went-round-the-machines.md).
+**What is left.** A request that a checkpoint catches half done before the first crash still leaves a state that crashes by itself: that is bug 82. A message that a closing link loses costs one more crash. The simulator at first ended the control lane before the others, which hid [bug 940](bugs/940-a-crash-went-round-the-machines.md).
 
 **Two complaints were the simulator's own mistakes.** Five seeds of 18,000 said that a machine "threw away the only state there was", and all five were traced. It had loaded its disk and claimed the service, and etcd was rolled back before it heard that it had won. It dropped that guest, which had never served, and its disk was whole. The check now allows just that. One more took a trial's RST for its client's own, and so for input that had overtaken a replay.
 
@@ -39,5 +39,5 @@ The exemption for that RST at first covered every RST in such runs. Now it cover
 
 Both other runs were of bug 612's case with Redis, and gave no verdict. Before it had sent the crashing request, its script wrote to a socket that was not ready, and ended with `EAGAIN`. Probably that socket was still connecting, since the script waits only for the status's count of connections.
 
-**Fresh seeds** with crashing requests, half of them with kills from outside. At `4a79938` two of about 25,000 failed, both by [bug 941](bug-941-a-silent-culprit-never-heard-of-its-reset.md). With its fix, all of 10,000 passed. None reset an innocent connection or discarded a state. That is short of the 100,000 that were meant to run.
+**Fresh seeds** with crashing requests, half of them with kills from outside. At `4a79938` two of about 25,000 failed, both by [bug 941](bugs/941-a-silent-culprit-never-heard-of-its-reset.md). With its fix, all of 10,000 passed. None reset an innocent connection or discarded a state. That is short of the 100,000 that were meant to run.
 Four scripts of earlier failures pass at `4a79938` with their own seeds, so those were not traced.

@@ -1,6 +1,6 @@
 # A hiccup costs no copy
 
-**The problem.** A primary that stood still for 120 ms was replaced, and so was a backup whose whole machine did for 100. Without a warm spare the other replica then answered alone, so the pair was hastiest where a mistake costs most. That is one way of [bug 7](bug-07-false-alarms-cost-the-backup-again-and-again.md). False alarms of 111 to 185 ms had been recorded.
+**The problem.** A primary that stood still for 120 ms was replaced, and so was a backup whose whole machine did for 100. Without a warm spare the other replica then answered alone, so the pair was hastiest where a mistake costs most. That is one way of [bug 7](bugs/07-false-alarms-cost-the-backup-again-and-again.md). False alarms of 111 to 185 ms had been recorded.
 
 | option | why, or why not |
 |---|---|

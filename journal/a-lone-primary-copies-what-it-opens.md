@@ -2,7 +2,7 @@
 
 Found by: [a review](a-review-of-the-limits.md#the-bugs).
 
-**The problem.** In a pair, `open` [waits until the backup could read the file](bug-34-replaced-file-was-lost.md). Without a backup it did not wait, since no other machine could take over. With keepers one can.
+**The problem.** In a pair, `open` [waits until the backup could read the file](bugs/34-replaced-file-was-lost.md). Without a backup it did not wait, since no other machine could take over. With keepers one can.
 If that machine lacked the file, and the background copy was not yet whole, reads gave `EIO`. A new build's trial had the same gap: its batches say that there is no backup.
 
 | option, by reasoning | |

@@ -15,7 +15,7 @@ Seventeen probes and guards had not closed this, because two machines can't tell
 
 ## The design
 
-[The architecture](../docs/architecture.md#keepers) has the swaps. The record names the loser as the standby, and nothing is released while it does. These were the choices.
+[The architecture](../docs/internals/architecture.md#keepers) has the swaps. The record names the loser as the standby, and nothing is released while it does. These were the choices.
 
 **When does the standby claim?** Only the last of these was built.
 
@@ -60,7 +60,7 @@ The lab found three more, on a crowded machine.
 
 `./run audit deaths --seed 857630`, with that trial's small load on a busy host, had 29 sicknesses that each ended in a death. Every promise held, and nothing was released alone. The longest stall was 677 ms, and that of a plain kill 320.
 
-189,000 fresh seeds ran on three successive builds, and 25 failed. Most were stalls and held output behind a thin or slow link. One lost the state: two machines without storage, by [bug 9](bug-09-a-primary-whose-ip-was-filtered-stayed.md). None broke rule 20 or 21.
+189,000 fresh seeds ran on three successive builds, and 25 failed. Most were stalls and held output behind a thin or slow link. One lost the state: two machines without storage, by [bug 9](bugs/09-a-primary-whose-ip-was-filtered-stayed.md). None broke rule 20 or 21.
 
 ## A second measurement
 
@@ -86,14 +86,14 @@ Its complaints of P1 were checked against the record: each gap in a card's histo
 
 | seeds | |
 |---|---|
-| 1 | Rule 20: [bug 413](bug-413-a-wrong-verdict-let-a-faulty-winner-go-alone.md), fixed |
-| 13 | Rule 20, by a new wait in [a planned stop](bug-337-a-replica-leaves-before-the-spare-has-joined.md), fixed. It also made one run never end |
-| 2 | The state was lost to two faults: [bug 410](bug-410-a-standby-stops-just-after-its-primary-has-died.md) |
-| 13 | A stall of 2 s. Eleven were overloads, and the five of those that were traced are [bug 178](bug-178-a-thin-link-stalls-three-machines.md) |
+| 1 | Rule 20: [bug 413](bugs/413-a-wrong-verdict-let-a-faulty-winner-go-alone.md), fixed |
+| 13 | Rule 20, by a new wait in [a planned stop](bugs/337-a-replica-leaves-before-the-spare-has-joined.md), fixed. It also made one run never end |
+| 2 | The state was lost to two faults: [bug 410](bugs/410-a-standby-stops-just-after-its-primary-has-died.md) |
+| 13 | A stall of 2 s. Eleven were overloads, and the five of those that were traced are [bug 178](bugs/178-a-thin-link-stalls-three-machines.md) |
 | 12 | Bugs 147, 149, 177, 322, 412, 414 and 416, by their traces |
 | 1 | Seed 180161456643055 at `99537c92`: after ten overlapping faults the guest's clock had lost 100 ms. It was not traced |
 
-The last change to the rule, [bug 417](bug-417-a-crowded-primary-took-the-service-back.md), has had only about 20,000 seeds.
+The last change to the rule, [bug 417](bugs/417-a-crowded-primary-took-the-service-back.md), has had only about 20,000 seeds.
 
 ## A third measurement
 
@@ -109,7 +109,7 @@ The outside scripts ran on 16 of the host's 32 cores, beside other labs and buil
 | `primary-loses-ip spare` | 0.8, 0.9, 0.8, 0.9 | 1.0, 0.8, 0.7, 0.7 | 17 |
 | `crowded-primary-goes-alone` | | 1.8; **2.3**; 1.6 | 14; 27; 18 |
 
-**With [bug 480](bug-480-a-full-queue-dropped-the-request-that-timed-it.md) fixed,** three runs in a row of each. Eight small labs ran at once, at a load average of 25 to 75. The last line's ran with no other lab, at 14 to 33.
+**With [bug 480](bugs/480-a-full-queue-dropped-the-request-that-timed-it.md) fixed,** three runs in a row of each. Eight small labs ran at once, at a load average of 25 to 75. The last line's ran with no other lab, at 14 to 33.
 
 | | without storage | with it |
 |---|---|---|
@@ -125,10 +125,10 @@ The outside scripts ran on 16 of the host's 32 cores, beside other labs and buil
 
 So these do not yet all hold three times in a row on such a host. The failures, by their logs:
 
-- **2.1 s.** The takeover came after 0.7 s, and the new pair served 0.17 s later. The last requests of that time were answered 1.5 s after that. It looks like [bug 84](bug-84-a-lost-request-waits-for-its-clients-timer.md), but the clients' timers were not read.
+- **2.1 s.** The takeover came after 0.7 s, and the new pair served 0.17 s later. The last requests of that time were answered 1.5 s after that. It looks like [bug 84](bugs/84-a-lost-request-waits-for-its-clients-timer.md), but the clients' timers were not read.
 - **2.3 s with a crowded primary.** The same: requests of the 0.3 s before the takeover, which was the length of the old primary's queue, were answered 1.5 s after the new pair had formed.
   Pairing took 450 ms, for 23 MB. Its first 300 ms carried only 3 MB, and it is not known whether hashing or the resync's window held it back.
-- **2.3 s with lost IP.** The sick primary blamed the link and put its backup out after 1 s, which is [bug 9](bug-09-a-primary-whose-ip-was-filtered-stayed.md). The standby claimed 0.3 s later, and had the spare and both disks in the record after 0.35 s more.
+- **2.3 s with lost IP.** The sick primary blamed the link and put its backup out after 1 s, which is [bug 9](bugs/09-a-primary-whose-ip-was-filtered-stayed.md). The standby claimed 0.3 s later, and had the spare and both disks in the record after 0.35 s more.
 - **The two timeouts** were in the script's first upload, of 48 MiB within 8 s, before any fault.
 - **The script that failed** says that data was lost, but the counter went on from 1,679 to 1,680. A client had reached its limit of 8 s. The pair pauses by design until the script restarts a machine, and served again 3.3 s after the kill.
   Later runs showed why. A primary that pauses has no lease, and so doesn't announce the address. Clients go on repeating to the dead machine, and are answered only at their first repeat after the pause, some 16 or 32 timers after the kill. `ss` showed timers of 212 and 345 ms, and the waits were 7.1 and 5.7 s. From 250 ms on, the later of those repeats is past the script's limit. The other trials' longest waits were 3.3 to 7.7 s.

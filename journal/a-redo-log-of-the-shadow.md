@@ -1,6 +1,6 @@
 # A redo log of the shadow
 
-**The problem.** A power cut erased the state ([bug 81](bug-81-the-state-is-lost-with-its-last-copy.md)), and a server's `fsync` saved nothing. A disk has to take a checkpoint every few milliseconds, from a backup, from a lone primary and from a
+**The problem.** A power cut erased the state ([bug 81](bugs/81-the-state-is-lost-with-its-last-copy.md)), and a server's `fsync` saved nothing. A disk has to take a checkpoint every few milliseconds, from a backup, from a lone primary and from a
 spare's torn feed. It must stay within a few images, and never hold less than a whole state.
 
 ## Options
@@ -15,7 +15,7 @@ Only the last was built. The others were ruled out by reading and by arithmetic.
 | **Log the shadow's changed lines, as bytes** | Chosen. |
 
 A line's bytes can be applied twice. So a base is read page by page from a shadow that goes on changing, among the commits, and a spare's feed is just a log that no commit has closed.
-Sender and receiver both tell one [Sink](../src/protocol/checkpoint/sink.h) what they change. [The format](../docs/store-format.md) has tags to spare for a log of inputs.
+Sender and receiver both tell one [Sink](../src/protocol/checkpoint/sink.h) what they change. [The format](../docs/internals/store-format.md) has tags to spare for a log of inputs.
 
 **The base is read on the image's thread.** The first design had the disk's thread read the shadow. That is wrong without a lock: a page read before a checkpoint's lines were copied could be appended after its commit, and undo them.
 With a lock, a descheduled writer would hold up a cut. On the image's thread there is no race, and the simulator runs the same code. It costs that thread one copy of the image for each compaction, 256 KiB at a time.

@@ -1,6 +1,6 @@
 # A slower backup sets the pace
 
-**Problem.** A surge dropped a sound backup that was slower than its primary ([bug 225](bug-225-a-surge-costs-a-far-slower-backup.md)). There were four causes. A trace of the controller showed the first, and reading the others.
+**Problem.** A surge dropped a sound backup that was slower than its primary ([bug 225](bugs/225-a-surge-costs-a-far-slower-backup.md)). There were four causes. A trace of the controller showed the first, and reading the others.
 
 - A surge excused the backup only while input waited for over 80 ms too. Under a mild surge the backup was 100 to 200 ms behind, input waited for 0 to 13 ms, and the strain added up to a verdict in 3.5 s.
 - A backup's usual slowness was capped at 2, and taken to be 1 until it had been measured.

@@ -69,7 +69,7 @@ We suspected the blanks' zeros, which each flush carries; the two commits of the
 
 ## The suspects, timed apart
 
-**None of them is the main cost. Compaction is, and a busy store [always compacts](bug-319-a-crowded-disk-misses-the-promised-times.md).**
+**None of them is the main cost. Compaction is, and a busy store [always compacts](bugs/319-a-crowded-disk-misses-the-promised-times.md).**
 
 Commit `edeac45e` is `b5e030a4` with a tracer, and switches that change while a lab runs. Its `x.py` gives each set of switches a second in turn, three times over. All figures are of `stored` at full size, on a calm 32-core VM whose host stole at most 1 s in a run.
 **Each table is one lab, or one lab for each row, and a row of the first has only 2.7 s of load.** So a p99 is uncertain by some tenths.
@@ -114,4 +114,4 @@ The other labs ran out of time before their traces were read, so only their tota
 Zeros and new segments together cost 0.7 ms of p99 there. A compaction costs nearly 4, and we have not traced why it is so much: it triples the bytes of a sync, which on an idle disk adds about 0.1 ms.
 A run of a few seconds never meets one. But at the main load the first begins after about 80 s, and the next follows at once, so **10 to 11 ms is the figure for a service that stays that busy.**
 
-What could still meet the target is a smaller share of compaction in each sync, by [freeing the old base as the new one grows](bug-319-a-crowded-disk-misses-the-promised-times.md), or [the input log](the-input-log.md) with a store that syncs only when output waits for it. Neither has been built.
+What could still meet the target is a smaller share of compaction in each sync, by [freeing the old base as the new one grows](bugs/319-a-crowded-disk-misses-the-promised-times.md), or [the input log](the-input-log.md) with a store that syncs only when output waits for it. Neither has been built.

@@ -63,7 +63,7 @@ The machine was shared, so the aim of 200,000 was missed. At `93f72c00` 14,500 r
 | seed | what happened |
 |---|---|
 | 12000669 | **Lost answers.** An operator revives a primary that is cut off, which leaves one seat. Its disk is put back before it has seated anybody. It then serves that older state as the revival, though it hears two machines that have a later one. [Fixed](an-operators-word-is-for-one-state.md) |
-| 12004972 | An offer of window is taken back. It was not compared with [bug 217](bug-217-a-new-backup-took-back-some-window.md) |
+| 12004972 | An offer of window is taken back. It was not compared with [bug 217](bugs/217-a-new-backup-took-back-some-window.md) |
 | 11000085 | Without storage, the backup is killed and the arbiter goes back. The primary is voted for, and yet never puts its record back. Not traced |
 
 ## Still not demanded

@@ -1,6 +1,6 @@
 # A thread with a backlog gives way
 
-**Problem.** This is the guest's part of [bug 305](bug-305-an-overload-of-several-cores-parts-the-pair.md). In an overload one `epoll_wait` gives a thread 256 connections, each with dozens of requests. That is up to half a second of work in one batch.
+**Problem.** This is the guest's part of [bug 305](bugs/305-an-overload-of-several-cores-parts-the-pair.md). In an overload one `epoll_wait` gives a thread 256 connections, each with dozens of requests. That is up to half a second of work in one batch.
 A thread that stayed in the foreground kept the batch open, and one that was moved to the background counted as a runaway and was held at a cut. Either way the primary "was stuck".
 
 **Options.** One run each of `./run bench sale --cores 3 --threads 3 --work 32 --rate 80000 --cards 500000 --connections 4000 --seconds 10`, on 16 cores that other work shared.
@@ -22,4 +22,4 @@ With this and the host's rule, a badly crowded lab still had five failovers in o
 The command was `./run bench sale --cores 4 --threads 4 --rate 45000 --cards 1000000 --connections 4000 --seconds 7 --workers 2 --storage none`.
 
 Reading gave two causes. The 20 ms are processor time, of which such a guest gets little. And the host judged whether a guest has the processor by core 0 alone, which then sleeps between calls.
-[Both are mended](bug-305-an-overload-of-several-cores-parts-the-pair.md).
+[Both are mended](bugs/305-an-overload-of-several-cores-parts-the-pair.md).

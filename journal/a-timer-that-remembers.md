@@ -33,7 +33,7 @@ a firewall may drop. Not tried: having the switch flood requests to both replica
 Negotiate timestamps on the connections that clients open, and never acknowledge with an old one.
 
 - **The guest keeps** whether a connection has them, and the client's latest, so both survive any failover. The comparator adds the option. The echo is not compared.
-- **Ours is the constant 1** (until [bug 39f](bug-39f-old-duplicates-and-sacked-bytes.md))**.** A client drops a segment whose timestamp has gone back, and a constant can't, whichever machine speaks. RFC 7323 wants a clock, but only to time
+- **Ours is the constant 1** (until [bug 39f](bugs/39f-old-duplicates-and-sacked-bytes.md))**.** A client drops a segment whose timestamp has gone back, and a constant can't, whichever machine speaks. RFC 7323 wants a clock, but only to time
   round trips and to tell old duplicates, and we did neither before.
 - **After 400 ms without service,** for want of a vote or because the guest was stuck, each connection's next ACK waits for a segment that its client has sent since.
   The answer leaves at once, and the client's ACK of it is that segment. If there is no answer, a keepalive asks for one. Once the backlog has been read, those who haven't replied are

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Since [bug 168](bug-168-a-write-without-a-fault-escaped-tracking.md), each cut read all of the guest's page tables, in case a debugger had lifted a page's protection.
+Since [bug 168](bugs/168-a-write-without-a-fault-escaped-tracking.md), each cut read all of the guest's page tables, in case a debugger had lifted a page's protection.
 That was [nine tenths of each pause](where-the-main-loads-time-goes.md), 2 to 3 ms for 4 GiB, and it nearly never found anything.
 
 ## The design

@@ -80,7 +80,7 @@ The rehearsal differed from `6b37c082` in five. `mute-backup-on-tight-network` h
 |---|---|---|
 | `crowded-primary-goes-alone` | A stall of 2.4 s (bug 107) | 1.4 s |
 | `resync-trickles` | Not protected after 40 s (bug 69) | 10.7 s |
-| `periodic-primary-crawls` | A stall of 12.6 s at a load average of 65 ([bug 136](bug-136-a-stutter-of-both-machines-stalls-the-main-load.md)) | 0.8 s |
+| `periodic-primary-crawls` | A stall of 12.6 s at a load average of 65 ([bug 136](bugs/136-a-stutter-of-both-machines-stalls-the-main-load.md)) | 0.8 s |
 
 ### The demo and the package
 
@@ -114,7 +114,7 @@ Other work shared the host, at a load average of 10 to 40 on 32 cores. Only the 
 | P7: all that clients were told outlasts a power cut, and either disk that counts is enough | Held |
 | A deploy or a signal loses nothing, and a build that is rolled back answers nobody | Held |
 | A volume gives Linux's results, and shows only what no failure can take back | Held |
-| Load alone never costs a copy | Not checked here. See [bug 305](bug-305-an-overload-of-several-cores-parts-the-pair.md) |
+| Load alone never costs a copy | Not checked here. See [bug 305](bugs/305-an-overload-of-several-cores-parts-the-pair.md) |
 
 ### The record
 
@@ -187,6 +187,6 @@ No verdict was wrong.
 
 | change | verdict |
 |---|---|
-| The simulator brings a missing member of etcd back if a recovery asks for it ([bug 325](bug-325-a-recovery-asks-no-single-member-of-etcd.md)) | As strict about answers. It excuses one wait, which takes a power cut, a silent member and a lost disk at once. |
+| The simulator brings a missing member of etcd back if a recovery asks for it ([bug 325](bugs/325-a-recovery-asks-no-single-member-of-etcd.md)) | As strict about answers. It excuses one wait, which takes a power cut, a silent member and a lost disk at once. |
 | The oracle lets a founder win epoch 1 twice | Right. It applies only if nothing was ever released, and no backup or disk was recorded. |
 | A standby's link is held in the test of being overtaken | As strict. The assertions are the same, and the old scenario has a test of its own. |

@@ -15,7 +15,7 @@ Model-labelled. A model that wrote none of this code listed the promises, record
 
 ## How it was checked
 
-The client was written from [the wire protocol](../docs/protocol.md) alone. It held 120 connections, of which 12 were idle and 6 kept dialling. It pipelined and split requests, favoured a few of 5,000 cards, and made 10% of approvals differ between the twins.
+The client was written from [the wire protocol](../docs/testing/protocol.md) alone. It held 120 connections, of which 12 were idle and 6 kept dialling. It pipelined and split requests, favoured a few of 5,000 cards, and made 10% of approvals differ between the twins.
 The judge rebuilt each card's sequence numbers, balance and digest, checked every inquiry against those, and checked that no answer was older than one that had arrived before its request was sent.
 On each machine a program appended numbered lines to one file in a volume, under a lock, and noted each success outside the volume.
 Unless said otherwise, labs had the default storage and one spare. The load was light, at up to 2,700 requests a second, and the host was crowded, with a load of 40 to 125 on 32 cores.
@@ -42,12 +42,12 @@ That fits the clients' own backoff, but no capture was taken to prove it. With `
 
 | bug | how it showed | at `1deecf8` |
 |---|---|---|
-| [210](bug-210-no-disk-could-serve-once-etcd-had-lost-the-record.md) | After a power cut, etcd was rolled back or wiped. Two disks had the whole state, no command could serve it, and the status advised discarding it. | Fixed |
-| [211](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md) | One disk lost its last 300 KB, or was put back to a copy from an outage of etcd, and the other machines booted late. It served by itself, and confirmed answers and lines were lost, in 3 runs of 3. With the others up in time, nothing was. | **Open** |
-| [212](bug-212-create-started-empty-over-the-disks.md) | After `stop` and a wipe of etcd, a plain `create` asked nothing and started the service empty. | Fixed |
-| [213](bug-213-a-storing-server-stands-still-at-half-a-machine.md) | Found by reading [bug 22](bug-22-freed-memory-was-never-given-back.md)'s fix, which was tested only without storage. A server that outgrew half of its machine stood still for good. Nothing was lost. | **Open**, but the status now says why |
-| [214](bug-214-checkpoints-for-the-disks-copy-a-hang.md) | A worker hung on the primary alone. Without storage the healthy twin took over, in 3 runs of 3. With it the hang was copied in 3 of 3, while the status said `protected`. | **Open** |
-| [215](bug-215-a-forged-syn-can-end-a-connection-after-a-failure.md) | Found by reading: see below. | **Open** |
+| [210](bugs/210-no-disk-could-serve-once-etcd-had-lost-the-record.md) | After a power cut, etcd was rolled back or wiped. Two disks had the whole state, no command could serve it, and the status advised discarding it. | Fixed |
+| [211](bugs/211-a-disk-that-has-lost-its-last-writes-can-serve.md) | One disk lost its last 300 KB, or was put back to a copy from an outage of etcd, and the other machines booted late. It served by itself, and confirmed answers and lines were lost, in 3 runs of 3. With the others up in time, nothing was. | **Open** |
+| [212](bugs/212-create-started-empty-over-the-disks.md) | After `stop` and a wipe of etcd, a plain `create` asked nothing and started the service empty. | Fixed |
+| [213](bugs/213-a-storing-server-stands-still-at-half-a-machine.md) | Found by reading [bug 22](bugs/22-freed-memory-was-never-given-back.md)'s fix, which was tested only without storage. A server that outgrew half of its machine stood still for good. Nothing was lost. | **Open**, but the status now says why |
+| [214](bugs/214-checkpoints-for-the-disks-copy-a-hang.md) | A worker hung on the primary alone. Without storage the healthy twin took over, in 3 runs of 3. With it the hang was copied in 3 of 3, while the status said `protected`. | **Open** |
+| [215](bugs/215-a-forged-syn-can-end-a-connection-after-a-failure.md) | Found by reading: see below. | **Open** |
 
 So promises 1, 2, 4 and 6 held wherever etcd and the disks kept what they had synced. Promise 3 is broken by bug 211, and promise 5 by that and by bug 83.
 
@@ -71,10 +71,10 @@ Each was judged against the rule that changed. The system tests, the oracle and 
 
 | change | verdict |
 |---|---|
-| A client's RST that dies with the primary is no longer asked for ([bug 160](bug-160-probes-reset-clients-behind-a-nat.md)) | Right. The question reset living clients, which P3 forbids, and a lost RST is what any network may cause. Links that the server dials are still asked, and still tested. A vanished idle client now keeps its place for ever, as on Linux. |
-| For 5 s after a failure, one SYN with the right timestamp replaces a connection ([bug 161](bug-161-a-kept-syn-was-answered-behind-a-nat.md)) | This weakens the promise that a forged SYN ends no connection. The odds of one in a million hold only for clients that hide their clocks. One whose timestamp is its uptime gives the guess away. Bug 215. |
+| A client's RST that dies with the primary is no longer asked for ([bug 160](bugs/160-probes-reset-clients-behind-a-nat.md)) | Right. The question reset living clients, which P3 forbids, and a lost RST is what any network may cause. Links that the server dials are still asked, and still tested. A vanished idle client now keeps its place for ever, as on Linux. |
+| For 5 s after a failure, one SYN with the right timestamp replaces a connection ([bug 161](bugs/161-a-kept-syn-was-answered-behind-a-nat.md)) | This weakens the promise that a forged SYN ends no connection. The odds of one in a million hold only for clients that hide their clocks. One whose timestamp is its uptime gives the guess away. Bug 215. |
 | The server's changes to the machine's files: about 45 tests gone | Right, since those calls now give `EROFS`, and the checks that remain run in a volume. Bind mounts lost their tests with the feature. |
-| Behind a balancer, no takeover after a long election ([bug 109](bug-109-a-proxy-hid-that-members-were-missing.md)) | Right. It gives up time for an answer, and the marked assertion is now strict. |
+| Behind a balancer, no takeover after a long election ([bug 109](bugs/109-a-proxy-hid-that-members-were-missing.md)) | Right. It gives up time for an answer, and the marked assertion is now strict. |
 | A switchover swaps only after its last install | Right, and stricter. |
 | The audit dates back only waits of over 2 s | Right. A shorter wait that began after the outage meets P3 by itself. |
 | The simulator's limit of 1 s on held output is off while there is a standby | Right, since the pair rule holds output on purpose, and P3's 2 s still apply. |
@@ -84,11 +84,11 @@ Each was judged against the rule that changed. The system tests, the oracle and 
 
 ## The two proofs that there is no fix
 
-**[Bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md).** The two runs are indeed the same to the stale replica, if the spare is out of reach too. But the proof assumes that it must serve by itself in the first run, which has three faults at once.
+**[Bug 83](bugs/83-nothing-is-left-to-tell-of-a-newer-state.md).** The two runs are indeed the same to the stale replica, if the spare is out of reach too. But the proof assumes that it must serve by itself in the first run, which has three faults at once.
 To wait instead, for the partner's synced record or an operator, costs time and never an answer. So the bug is a choice of availability over safety, and not an impossibility.
 Disks have also widened it. With etcd rolled back, a machine that had been dropped before the power cut served its old disk 4 s after it booted, while the others were still off. No living stale replica was needed.
 
-**[Bug 6](bug-06-a-deadlock-was-copied-over-the-healthy-twin.md).** The proof rests on "the choice can't be put off". That is true of a checkpoint that a miscompare forces, and a third machine doesn't help there, since the first answer that differs ends its claim to serve.
+**[Bug 6](bugs/06-a-deadlock-was-copied-over-the-healthy-twin.md).** The proof rests on "the choice can't be put off". That is true of a checkpoint that a miscompare forces, and a third machine doesn't help there, since the first answer that differs ends its claim to serve.
 It is not true of a checkpoint for an operator or for the disks. The twins have agreed on every byte, so the healthy one could be left running. Bug 214 is what that costs.
 
 ## By reading

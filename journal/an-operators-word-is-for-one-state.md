@@ -33,5 +33,5 @@ Votes put all epochs in one order, so a later record has all that an earlier one
 
 - Rule 3 is blind to an etcd that is put back to the replica's last write, as [a cold start](a-cold-start-without-the-third-seat.md#what-is-left-is-a-limit) is, and to two disks that go back by less than 64 writes. That is about 8 s.
 - After `serve-alone` at a copy of etcd, both sides answer until they hear each other. One then stops, and keeps its state. The command's question says so.
-- The record has only the last fork. A machine that is given two operators' words while it is cut off can hide the first, if it has seated another in between ([bug 1311](bug-1311-a-revival-at-a-forked-etcd-leaves-two-primaries.md)).
+- The record has only the last fork. A machine that is given two operators' words while it is cut off can hide the first, if it has seated another in between ([bug 1311](bugs/1311-a-revival-at-a-forked-etcd-leaves-two-primaries.md)).
 - The Spin models have no operator, and none of these rules.

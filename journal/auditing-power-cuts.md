@@ -29,7 +29,7 @@ That is Linux's timer after two faults, but the judge does not model it, and was
 
 ## The audit stopped its own load
 
-`power-compacting` has [since made its 45 cuts](bug-319-a-crowded-disk-misses-the-promised-times.md). After 663 s its background load sent nothing more, and at the end it reported a stall of 338 s. The audit's own clients were served all the while.
+`power-compacting` has [since made its 45 cuts](bugs/319-a-crowded-disk-misses-the-promised-times.md). After 663 s its background load sent nothing more, and at the end it reported a stall of 338 s. The audit's own clients were served all the while.
 We first took that for a connection that a cut had left hanging. But the load prints a line each second, into a pipe that the audit read only at the end, so it stood still once that was full. The audit now drains the pipe.
 
 ## With the faster recovery
@@ -58,8 +58,8 @@ Each trial ran once, on a host with a load of 12 to 25. No answer was lost or wr
 
 - **Plain, and a tenth different.** We read the logs at the first complaints of each. Within three seconds of the service's return, the backup had taken over from a primary that "kept standing still", as it waited for processors.
   Clients were then still in their backoff from the outage. One that lost its try to that takeover would wait twice as long again, which fits the longest wait, of 21 s. We did not find that try in the capture.
-- **Compacting** took 29 minutes, in which a disk was called slow 31 times, and some clients gave up after 60 s. That is [bug 319](bug-319-a-crowded-disk-misses-the-promised-times.md).
-- **Its complaint of P1** was an offer of window that ended two bytes early. The capture shows a question to the client, two bytes behind an ACK that had never left. That is [bug 217](bug-217-a-new-backup-took-back-some-window.md).
+- **Compacting** took 29 minutes, in which a disk was called slow 31 times, and some clients gave up after 60 s. That is [bug 319](bugs/319-a-crowded-disk-misses-the-promised-times.md).
+- **Its complaint of P1** was an offer of window that ended two bytes early. The capture shows a question to the client, two bytes behind an ACK that had never left. That is [bug 217](bugs/217-a-new-backup-took-back-some-window.md).
 
 After the fix of bug 305, which cost crowded pairs needless takeovers, the plain trial and that with a tenth different ran again, with the same seed. Every promise held in their 90 cuts: the service returned within 2.3 s, and was protected within 2.7.
 The host's load was then 70 to 80, so that doesn't prove that the fix is what helped. The compacting trial was not repeated.

@@ -79,7 +79,7 @@ The stalls of outages are left out. The audit also counts a load that fails for 
 
 ## Finding the code
 
-From [the architecture](../docs/architecture.md) alone, a request, a checkpoint and a failover could each be followed, and the 26 names that were looked up all exist.
+From [the architecture](../docs/internals/architecture.md) alone, a request, a checkpoint and a failover could each be followed, and the 26 names that were looked up all exist.
 It does not say where a guest parks, protects pages or acts on `kResend`, nor what code puts a `Primary` in a `Backup`'s place.
 
 ## Since then

@@ -62,7 +62,7 @@ It passed its tests, which drive one guest over a perfect model of a path. Each 
 
 Starting the count of losses afresh at each shrinking was tried too. On a full line with a short queue it repeated 14% of the bytes, and without that 7%.
 
-The seven cases of clients behind NATs and thin lines still held. The thirty tills of [bug 162](bug-162-timers-filled-a-thin-line.md), whose answers are too small for a `Download`, took 59 s, with 772,858 bytes on the line.
+The seven cases of clients behind NATs and thin lines still held. The thirty tills of [bug 162](bugs/162-timers-filled-a-thin-line.md), whose answers are too small for a `Download`, took 59 s, with 772,858 bytes on the line.
 
 ## With storage and loss, after those mends
 
@@ -73,7 +73,7 @@ The download's 5.5 to 14.7 MB/s was from before them. At 1% of loss, on 32 cores
 | mended | 14 to 17 | 5 | 19.1 to 28.2 | 20.8 to 26.1 |
 | mended | about 70 | 3 | 9.1 to 16.0 | 12.7 to 14.5 |
 | without the last two mends | about 70 | 3 | 3.5 to 15.5 | 1.0 to 5.7 |
-| with [bug 460](bug-460-a-full-send-buffer-is-taken-for-a-hang.md)'s fix | about 70 | 3 | 9.4 to 15.2 | 10.5 to 16.6 |
+| with [bug 460](bugs/460-a-full-send-buffer-is-taken-for-a-hang.md)'s fix | about 70 | 3 | 9.4 to 15.2 | 10.5 to 16.6 |
 | and no queue ever counts as congestion | about 70 | 3 | 9.4 to 14.4 | 14.1 to 16.5 |
 | with bug 460's fix | about 50 | 3 | 5.1 to 11.7 | 9.0 to 11.6 |
 | the same with no loss, where Linux had 67 and 66 | about 50 | 3 | 25.6 to 36.2 | 14.7 to 19.4 |
@@ -87,7 +87,7 @@ On a crowded host the rate falls as far with no loss at all. Presumably checkpoi
 
 ## Formats
 
-The wider `SackBlocks` changes the guest's `OutPacket` and the link's `Report`. [The rules](../docs/compatibility.md) bind from 0.2.0 on, and this precedes it: the link's version is already above 0.1.0's, and the runtime's interface is a hash that changes by itself.
+The wider `SackBlocks` changes the guest's `OutPacket` and the link's `Report`. [The rules](../docs/internals/compatibility.md) bind from 0.2.0 on, and this precedes it: the link's version is already above 0.1.0's, and the runtime's interface is a hash that changes by itself.
 No store holds the blocks. The handover's records are unchanged, so a `Download` is forgotten in a deploy, and made again at a later write. They don't say our window's scale, so that must be added before the scale changes again.
 
 ## Left

@@ -39,6 +39,6 @@ Redis, memcached, both nginx, both HAProxy, PgBouncer and Node went through the 
 
 ## What may stay
 
-Bugs 337 and 142 were not measured again. By their entries, an upgrade keeps clients waiting for about 0.3 s, and a sound deploy for 0.4 to 0.8. A build that hangs [now gets less time](bug-335-a-deploy-stalls-clients-for-too-long.md#why-a-hung-build-cost-over-2-s) under load.
+Bugs 337 and 142 were not measured again. By their entries, an upgrade keeps clients waiting for about 0.3 s, and a sound deploy for 0.4 to 0.8. A build that hangs [now gets less time](bugs/335-a-deploy-stalls-clients-for-too-long.md#why-a-hung-build-cost-over-2-s) under load.
 
 On `62f094dc` 64 runs were made, four at once beside other tests, and 62 held. Twice Redis with a wrong `--databases` was accepted and then kept crashing, with stalls of 2.9 and 3.9 s. By reading, its loading outlasted the 1 s that a trial waits for idleness, which is bug 641's remainder. Alone on those cores that case held three times of three.

@@ -73,4 +73,4 @@ A base was written in frames of 256 KiB at 200 MiB/s. Now each commit's frame ca
 
 The loader now reads, decrypts and applies 8 MiB at a time on four threads. It loaded the main load's store in 5.5 s, in one run, where one thread had taken 13.5 in an earlier one. Reading took 1.5 s, decrypting 0.7, applying 1.7 and installing 1.5.
 
-**The pair was still not protected when that run was ended.** The resync stayed in its first pass for 50 s, beside 7,951 saves. That was [bug 315](bug-315-saves-shrank-a-resyncs-window.md).
+**The pair was still not protected when that run was ended.** The resync stayed in its first pass for 50 s, beside 7,951 saves. That was [bug 315](bugs/315-saves-shrank-a-resyncs-window.md).

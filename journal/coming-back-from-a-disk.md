@@ -1,11 +1,11 @@
 # Coming back from a disk
 
-The wait of 4 s has since lost its end: see [bug 211](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md).
+The wait of 4 s has since lost its end: see [bug 211](bugs/211-a-disk-that-has-lost-its-last-writes-can-serve.md).
 
 **The problem.** After a power cut every machine is a spare, and the record names processes that are gone. One of them must serve again, but never from an older state than clients saw (P6).
 
 **The claim is one swap, and needs no clock.** Nothing has left that a listed disk lacks, and the swap fails if anybody has written the record since it was read. The other disks stay listed until the winner has a checkpoint of its own epoch, so a second cut
-during a recovery loses nothing. The winner is then an ordinary promoted primary: its guest reports each connection and sends again what is unacknowledged. So the comparator's table need not be stored, only the offsets and [the RSTs](bug-176-a-power-cut-loses-a-reset.md).
+during a recovery loses nothing. The winner is then an ordinary promoted primary: its guest reports each connection and sends again what is unacknowledged. So the comparator's table need not be stored, only the offsets and [the RSTs](bugs/176-a-power-cut-loses-a-reset.md).
 
 The rest of [Recovery](../src/protocol/roles/recovery.h) is for a disk or an arbiter that has forgotten something.
 

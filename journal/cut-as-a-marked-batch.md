@@ -4,7 +4,7 @@
 
 **Problem.** A checkpoint needs a cut in the input, and three things have to line up with it: which of
 the primary's output it covers, which of the backup's output may still be compared, and which inputs
-the restored backup must see. QEMU's COLO got each of these wrong at some time (docs/prior-art.md).
+the restored backup must see. QEMU's COLO got each of these wrong at some time (docs/internals/prior-art.md).
 
 **Options.** Nothing was measured here: the options differ in what can go wrong, not in speed.
 

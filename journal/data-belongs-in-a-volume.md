@@ -1,8 +1,8 @@
 # Data belongs in a volume, and the volumes can change
 
-Found by: outside testing. Bugs [154](bug-154-a-dying-primary-was-copied-over-its-twin.md), 1206, 1210 and 1212.
+Found by: outside testing. Bugs [154](bugs/154-a-dying-primary-was-copied-over-its-twin.md), 1206, 1210 and 1212.
 
-**The problem.** A file that each twin reads for itself is input that isn't replicated, and [no rule tells a damaged copy from a new one](bug-154-a-dying-primary-was-copied-over-its-twin.md#why-the-rest-stays). A file in a volume has no such trouble.
+**The problem.** A file that each twin reads for itself is input that isn't replicated, and [no rule tells a damaged copy from a new one](bugs/154-a-dying-primary-was-copied-over-its-twin.md#why-the-rest-stays). A file in a volume has no such trouble.
 But nothing told an operator which folders those are. And the advice could not have been followed: `guest.volumes` and `guest.logs` changed only by `create --discard-state`. A machine whose file had the new list passed `check --join`, was then refused, and kept the service down after the next stop.
 
 ## Which folders

@@ -15,7 +15,7 @@ A mistake in its own script ended that run at the first restart. So the steps of
 
 ## The handover under real systemd
 
-`tools/systemd-handover` boots Debian 12, with systemd 252, in an emulator without a network. The unit has the settings that [the protocol's page](../docs/protocol.md#a-new-build) asks for.
+`tools/systemd-handover` boots Debian 12, with systemd 252, in an emulator without a network. The unit has the settings that [the protocol's page](../docs/testing/protocol.md#a-new-build) asks for.
 Three restarts under load, with 1, 4 and 2 threads, kept all 500 connections, and all 9,136 answers were right. Without `FDSTORE` in the unit, one restart closed all 500. The emulator's timings mean nothing.
 
 The first version of that control passed although the load had not even started, for lack of a library. It now demands that the load runs and then fails.

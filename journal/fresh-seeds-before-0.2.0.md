@@ -2,7 +2,7 @@
 
 **Problem.** A seed that fails may be a loss of data that nobody has written down. So each failure of the last runs was traced, by a reviewer. The verdicts are model-labelled.
 
-No seed showed a wrong answer. Three lost the state, each by [bug 410](bug-410-a-standby-stops-just-after-its-primary-has-died.md). [The list of bugs](bugs.md) has the other numbers. 472 to 477, 482 and 483 are new.
+No seed showed a wrong answer. Three lost the state, each by [bug 410](bugs/410-a-standby-stops-just-after-its-primary-has-died.md). [The list of bugs](bugs/README.md) has the other numbers. 472 to 477, 482 and 483 are new.
 
 ## At `6b37c082`
 

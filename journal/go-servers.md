@@ -3,7 +3,7 @@
 *The last section is replaced by [execve in the runtime](execve-in-the-runtime.md): static programs now run.*
 
 **Problem.** Every Go program was refused. There had been two reasons: calls ran on the caller's small stack, and Go finds the vDSO by itself.
-Both had since been mended for other servers' sake ([stacks](a-stack-for-each-threads-calls.md), [bug 39c](bug-39c-the-vdso-gave-the-machines-time.md)), but nobody had tried Go again.
+Both had since been mended for other servers' sake ([stacks](a-stack-for-each-threads-calls.md), [bug 39c](bugs/39c-the-vdso-gave-the-machines-time.md)), but nobody had tried Go again.
 
 **What it took.** Only lifting the refusal. One message was wrong: Go probes the stack by binding a loopback address, and the log then said that the server listened there. That is now said at `listen`.
 

@@ -17,7 +17,7 @@ Done by someone who wrote none of the system, with clients and judges of their o
 | Rules 5, 6, 7 | Mismatches force checkpoints throughout. `test_images.py` compares whole images, with each way of tracking. |
 | Rules 8, 11, 13 | The stalls below, with a paused guest on either side and a primary cut off from clients. |
 | Rule 14, [guests.md](../docs/guests.md) | Blocking, `poll`, `select` and edge-triggered guests that speak, close and reset first, set options, use timers, resize large blocks and write a log. |
-| [protocol.md](../docs/protocol.md) | A codec and a model written from the protocol alone. |
+| [protocol.md](../docs/testing/protocol.md) | A codec and a model written from the protocol alone. |
 
 Only read, not run: the claims about security, `when_alone`, `when_arbiter_lost`, wipes and rollbacks of etcd, and the
 limits on memory and connections. They have system tests of their own.
@@ -74,7 +74,7 @@ By a third reviewer, after sweeps, lanes, packed words, fleets, overlays and swi
 | `tools/sanitize thread` no longer built, and `config_test` failed. | | Both mended. |
 
 Lanes have a test of their own now, and the fleet's board a fuzzer. Packed lines were already under the `delta` fuzzer.
-`./run test` holds `src/` to the order of folders, and the "no I/O", of [the architecture's table](../docs/architecture.md).
+`./run test` holds `src/` to the order of folders, and the "no I/O", of [the architecture's table](../docs/internals/architecture.md).
 
 | bug put in for one run | test that failed |
 |---|---|

@@ -1,6 +1,6 @@
 # Input merges in a backlog
 
-**Problem.** Past its limit the pair did not slow down, but collapsed. In a surge it gave 150,000 answers a second at first, and 30,000 to 45,000 two seconds later ([bug 146](bug-146-a-surges-backlog-drains-late.md)).
+**Problem.** Past its limit the pair did not slow down, but collapsed. In a surge it gave 150,000 answers a second at first, and 30,000 to 45,000 two seconds later ([bug 146](bugs/146-a-surges-backlog-drains-late.md)).
 
 This is the cause, by reading the code and by what the fix did. No capture was made. Each connection sends up to ten small segments before it has an ACK, and after 200 ms it sends them again, packed together.
 The filter of repeats knows only exact copies, so it let those through. 16,000 connections can so fill the port and the queue behind it, and the guest spent its time on headers and on bytes that it already had.

@@ -17,7 +17,7 @@ The smallest set that answers them is three machines, one member of etcd, and cl
 2. **Yes:** 126 ms, against `solo`'s 160. Both are mostly the hosts' and the network's.
 3. **Yes,** but the first answer took 18 s, and clients waited for up to 70.
 
-The build was `3d421db1`. There was one run of each kind, on [these machines](../docs/separate-machines.md#the-machines). `solo` itself once kept a request waiting for 4,318 ms.
+The build was `3d421db1`. There was one run of each kind, on [these machines](separate-machines.md#the-machines). `solo` itself once kept a request waiting for 4,318 ms.
 
 ## Faults
 

@@ -1,6 +1,6 @@
 # A large file is compared block by block, as the server reads it
 
-Replaced in part by [the fix of bug 39b](bug-39b-large-files-pass-for-equal.md): every block is now tagged as the file is opened.
+Replaced in part by [the fix of bug 39b](bugs/39b-large-files-pass-for-equal.md): every block is now tagged as the file is opened.
 
 **The problem.** An open disk file above 4 MiB was known by its size, time and beginning. A test swapped in a copy that differed at 6 MiB,
 and after a failover the server read `ab` from one copy and then `yz` from the other.

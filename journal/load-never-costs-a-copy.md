@@ -1,7 +1,7 @@
 # Load never costs a copy
 
-**Problem.** The controller dropped the backup once output had waited for 0.6 s, whatever it waited for. So a sound backup went if the server wrote more than the link carried, if one request wrote 200 MiB ([bug 7](bug-07-false-alarms-cost-the-backup-again-and-again.md)),
-if tracking filled the guest's core, or if a surge met a backup that was 30% slower ([bug 175](bug-175-a-surge-costs-a-slower-backup.md)). The state then had one copy just when the service was busiest. A disk was struck off likewise, for taking 0.6 s over 200 MiB.
+**Problem.** The controller dropped the backup once output had waited for 0.6 s, whatever it waited for. So a sound backup went if the server wrote more than the link carried, if one request wrote 200 MiB ([bug 7](bugs/07-false-alarms-cost-the-backup-again-and-again.md)),
+if tracking filled the guest's core, or if a surge met a backup that was 30% slower ([bug 175](bugs/175-a-surge-costs-a-slower-backup.md)). The state then had one copy just when the service was busiest. A disk was struck off likewise, for taking 0.6 s over 200 MiB.
 
 But a link or a machine that has become slower must still go within 2 s, and the wait alone looks the same in both cases.
 
@@ -20,7 +20,7 @@ The earned time is capped by the wait so far. A checkpoint that took 3 s to send
 
 For the backup's guest the measure is its twin. The fixed ratio of 1.3 is now 1.5 times the ratio that the two had while they kept up, so a backup that was always up to twice as slow stays.
 
-**What it can't tell.** A link that falls to over an eighth of its best, and still carries the usual load, counts as sound. The server is then slowed if it writes more than that. A backup that becomes up to 1.5 times slower in a surge stays too ([bug 139](bug-139-a-surge-of-requests-costs-the-backup.md)).
+**What it can't tell.** A link that falls to over an eighth of its best, and still carries the usual load, counts as sound. The server is then slowed if it writes more than that. A backup that becomes up to 1.5 times slower in a surge stays too ([bug 139](bugs/139-a-surge-of-requests-costs-the-backup.md)).
 
 ## Slowing the server
 

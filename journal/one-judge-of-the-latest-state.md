@@ -37,7 +37,7 @@ A recovery waits for the word of each machine of the record, since that may have
 My first draft made way for any claim that stood still. But then an outage of etcd has the best disk give way to a worse one, and `--revive` can't see a state whose voter has died.
 
 It goes on looking and trying, and a disk that answers late is heeded from then on. Safety doesn't rest on these times: the other disk still serves only if it is listed, and has all that its machine told etcd.
-A dead disk is then the same as a wiped one, and so has [that limit](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md).
+A dead disk is then the same as a wiped one, and so has [that limit](bugs/211-a-disk-that-has-lost-its-last-writes-can-serve.md).
 
 **Power cuts with failed syncs.** 54 cuts with the input log, among 17 failed syncs, gave no wrong answer and no reset. But 6,796 requests went unanswered, and one connection was silent for 90 s.
 That run left no capture. A like one, of 17 cuts with the service up for a fifth of the time, kept a connection waiting for 60 s, and `ss` showed why: half of the clients had doubled their timers seven times, to 27 s, since each repeat met another outage. All were answered once the cuts had ended.

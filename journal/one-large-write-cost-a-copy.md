@@ -10,7 +10,7 @@ With two such labs and six busy loops on four cores, 2 of 4 runs failed likewise
 | 3 | The same, by reading | A copier stands still while its disk has no room for a checkpoint. The backup was blamed for either disk. |
 | 4 | A detour, while a heartbeat took 21 ms | By reading: clients' replies lay unread while the guest was held, and `DeliveryProbe` allowed only 0.6 s for that. So the backup seemed unheard. |
 | 5 | Strain of 355 ms, of the 520 that drop a backup | A wait stops growing while a cut waits for the primary's own guest. But it stayed over the limit, and so went on adding strain. |
-| 6 | In periodic mode, a guest that was stuck | The request was held at a cut, as a thread that may have hung. This is a part of [bug 225](bug-225-a-surge-costs-a-far-slower-backup.md). |
+| 6 | In periodic mode, a guest that was stuck | The request was held at a cut, as a thread that may have hung. This is a part of [bug 225](bugs/225-a-surge-costs-a-far-slower-backup.md). |
 
 ## Telling that a copier is loaded (1 to 3)
 

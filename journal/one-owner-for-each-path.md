@@ -9,8 +9,8 @@ first megabytes. Each round of testing found a habit that the guesses got wrong,
 |---|---|
 | 157 | SQLite opens its file for writing, so the file was copied in. A server that only queried it went on approving a card that the operator had blocked. |
 | 158 | After one `ACL SAVE`, Redis said OK to loading a new file, and read its own old one. |
-| [33](bug-33-removed-file-came-back.md), [141](bug-141-delivered-files-had-the-wrong-bytes.md) | The disk still had a job that the server had removed. What was appended to that name was missed, and a renamed spool brought finished jobs back. |
-| [116](bug-116-the-filter-of-removed-names-filled.md) | A Bloom filter of removed names hid files that nobody had removed. |
+| [33](bugs/33-removed-file-came-back.md), [141](bugs/141-delivered-files-had-the-wrong-bytes.md) | The disk still had a job that the server had removed. What was appended to that name was missed, and a renamed spool brought finished jobs back. |
+| [116](bugs/116-the-filter-of-removed-names-filled.md) | A Bloom filter of removed names hid files that nobody had removed. |
 
 No further rule could settle these. A program that appends to a name which the server has removed means a new file, and the disk shows an old one that has grown.
 
@@ -51,6 +51,6 @@ So opening `NAME-wal` is refused where `NAME` is one of the machine's files.
 ## What went
 
 Removed names of the machine's files, with their filter, listings and searches; later files; copying a file in to change it, and keeping it coherent with its other hard links; files that outlast a name on the disk; bind mounts.
-What keeps a read-only file the same on both machines stayed, and is now apart, in [`disk/`](../src/guest/filesystem/disk/disk.h). [Bug 34](bug-34-replaced-file-was-lost.md) stays open for those files, and no file in a volume can meet it.
+What keeps a read-only file the same on both machines stayed, and is now apart, in [`disk/`](../src/guest/filesystem/disk/disk.h). [Bug 34](bugs/34-replaced-file-was-lost.md) stays open for those files, and no file in a volume can meet it.
 
 `src/guest/filesystem` went from 6,437 lines to 5,702 with this change, although it gained volumes and permissions. In one lab on a busy machine, a volume of 1 GiB and 100,000 names was filled and its server running 2.3 s after the start.

@@ -1,6 +1,6 @@
 # Our window is not scaled
 
-Storage [has since made a scale necessary](bug-290-an-upload-moved-one-small-window-for-each-sync.md).
+Storage [has since made a scale necessary](bugs/290-an-upload-moved-one-small-window-for-each-sync.md).
 
 **Problem.** [The audit](auditing-the-chain.md) saw the right edge of the offered window go back by 2 bytes, across a takeover and a join.
 Debian's lwIP scales its window by 2, and rounds down. A new releaser took its table from the guest's rounded reports, and then rounded what was left of the window again.

@@ -1,6 +1,6 @@
 # Patching the stores that fault
 
-Patching has been off by default since [bug 670](bug-670-node-copied-patched-code.md).
+Patching has been off by default since [bug 670](bugs/670-node-copied-patched-code.md).
 
 ## The problem
 
@@ -11,7 +11,7 @@ It left ten things unhandled, and its copies would have been part of the image, 
 ## The design
 
 Nothing of a patch is ever in the image. One instruction becomes a jump to a trampoline, which notes the address, makes that one store by way of a second mapping, and jumps back.
-[The manual](../docs/architecture.md#patched-stores) follows it through the code.
+[The manual](../docs/internals/architecture.md#patched-stores) follows it through the code.
 
 | what the prototype left open | what happens now |
 |---|---|

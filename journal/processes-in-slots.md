@@ -31,7 +31,7 @@ Smaller things that a second process broke, and that the trial had shown or that
 - **A child's `execve` of a large program gave `EFAULT`.** The runtime mapped memory for the tags of a machine's file when it first needed them, and so only one vessel had it. A search for all that the runtime maps or sets after the start found nothing else. The tags now have rooms in one mapping that is made at the start.
 - A child that had lowered `RLIMIT_NOFILE` left that limit to the first process, since the guest goes on as that one after an end, and so saw no switch.
 - The class for files in passage had the name of a structure of the leases. Only the linker's optimizer noticed.
-- **A restart or a deploy emptied System V's segments,** which Linux keeps. An independent check found it. They are now records of [the hand-over](../docs/handover-format.md).
+- **A restart or a deploy emptied System V's segments,** which Linux keeps. An independent check found it. They are now records of [the hand-over](../docs/internals/handover-format.md).
 - **A deploy signalled only the main process, whose end was the server's.** So Redis behind a script without `exec` never saved, and lost its keys. The same check found it. Every process is now signalled, and the deploy waits for the last.
 - gunicorn's workers died of `ENOSYS` from `setgroups`, where they expect `EPERM`.
 

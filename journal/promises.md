@@ -1,7 +1,7 @@
 # The list of promises, and each check of it
 
 This is all that the user's brief and the documents promised at `6b8b72c`. Ids never change, and no row is ever weakened. A broken row is a bug, even if a document admits it.
-The numbers are [those of the bugs](bugs.md). "Held" means that it was tried from outside, and that no run broke it.
+The numbers are [those of the bugs](bugs/README.md). "Held" means that it was tried from outside, and that no run broke it.
 
 Each check was made by somebody who had not written the code, with every node as its own process in a lab. It recorded what clients sent and got while nodes failed under load, and judged that record.
 

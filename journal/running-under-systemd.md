@@ -1,6 +1,6 @@
 # Running under systemd
 
-What this says of the watchdog is replaced by [bug 11](bug-11-the-watchdog-killed-the-last-replica.md), and of a fleet's replica by [bug 18](bug-18-a-fleets-agent-took-the-last-replica-with-it.md).
+What this says of the watchdog is replaced by [bug 11](bugs/11-the-watchdog-killed-the-last-replica.md), and of a fleet's replica by [bug 18](bugs/18-a-fleets-agent-took-the-last-replica-with-it.md).
 
 `abreast` reads raw packets and another process's memory, so it had only ever run as root. How little does it need, and how
 can systemd help without becoming a new way to lose the state?

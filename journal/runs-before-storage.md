@@ -4,14 +4,14 @@
 
 With the replicas 2 ms apart, the main load's p99 is 2.3 to 2.8 ms, and the link carries about 400 bytes a request. Losing a machine stalled
 clients for at most 0.48 s in these runs, and usually for 31 to 50 ms with the fast profile. **A network that carries less than the load needs can cost the backup, and stalls of 5 s.**
-A failover takes [up to 0.6 s longer](../docs/architecture.md#which-replica-is-sick) if the survivor has reason to doubt its own health, which these runs predate.
+A failover takes [up to 0.6 s longer](../docs/internals/architecture.md#which-replica-is-sick) if the survivor has reason to doubt its own health, which these runs predate.
 
 The main load is 40,000 connections, 60,000 requests/s in an open loop, 16,777,216 cards (4 GiB), 0.1% of answers truly
 different, `--inject stack`, and TLS on the link. Every answer is checked. No run below had a wrong or missing answer, or a reset.
 
-These runs had no storage: repeat them with `--storage none`. Unless its section says otherwise, each [benchmark](../docs/benchmarks.md) ran three times for 60 s or more, on an otherwise idle virtual machine with 32 EPYC cores that held the whole lab.
-Every run is shown, in order. Times are in ms unless marked. [Separate machines](../docs/separate-machines.md) have a page of their own.
-The commits that are named after `4a87159` [are lost](README.md). All of them came before `22a420c`, and so before [the bugs' fixes](bugs.md).
+These runs had no storage: repeat them with `--storage none`. Unless its section says otherwise, each [benchmark](../docs/testing/benchmarks.md) ran three times for 60 s or more, on an otherwise idle virtual machine with 32 EPYC cores that held the whole lab.
+Every run is shown, in order. Times are in ms unless marked. [Separate machines](separate-machines.md) have a page of their own.
+The commits that are named after `4a87159` [are lost](README.md). All of them came before `22a420c`, and so before [the bugs' fixes](bugs/README.md).
 Of these benchmarks, `main` and `failover` have been [run again since](what-the-fixes-cost.md): the median rose from 0.09 to 0.12 ms and p99 from 0.29 to 0.42, and the stalls were about the same.
 
 ## Replicas 2 ms apart

@@ -33,10 +33,10 @@ Each ran with the default storage and with none. Nothing was lost, wrong or rese
 
 | code | seeds | failed | what the trace shows |
 |---|---|---|---|
-| before the hairpins of bug 9 | 34,000 | 54000004067, P3 | [Bug 178](bug-178-a-thin-link-stalls-three-machines.md): a claim while a link delays messages |
-| | | 54000014429, P6 | [Bug 410](bug-410-a-standby-stops-just-after-its-primary-has-died.md): without storage, a standby that was asked to stop ended 62 ms after its primary had lost power. Rule 20 doesn't cover those two faults. |
-| | | 54000026354 | A wrong note, of [the fix of bug 842](bug-842-a-standby-gives-up-a-stuck-guest.md). It is mended. |
-| | | 54000034754, calm | [Bug 475](bug-475-a-short-pause-on-a-detour-costs-the-backup.md), with clients that lose 8% |
+| before the hairpins of bug 9 | 34,000 | 54000004067, P3 | [Bug 178](bugs/178-a-thin-link-stalls-three-machines.md): a claim while a link delays messages |
+| | | 54000014429, P6 | [Bug 410](bugs/410-a-standby-stops-just-after-its-primary-has-died.md): without storage, a standby that was asked to stop ended 62 ms after its primary had lost power. Rule 20 doesn't cover those two faults. |
+| | | 54000026354 | A wrong note, of [the fix of bug 842](bugs/842-a-standby-gives-up-a-stuck-guest.md). It is mended. |
+| | | 54000034754, calm | [Bug 475](bugs/475-a-short-pause-on-a-detour-costs-the-backup.md), with clients that lose 8% |
 | with them | 20,000 | 55000002561 and 55000006459, P3 | Bug 178 again, in the same way |
 
 None broke rule 20. One of 6,000 runs of the scripts `failed_card` did: 1.2 s after the two sound machines had paired, the backup was dropped for a detour, as in bug 475. That was not traced further.

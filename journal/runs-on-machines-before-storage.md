@@ -1,6 +1,6 @@
 # Runs on machines, before storage
 
-This was [the manual's page](../docs/separate-machines.md) until [the runs with storage and a spare](storage-on-separate-machines.md). All of it is of two machines, with the state only in memory.
+This was [the manual's page](separate-machines.md) until [the runs with storage and a spare](storage-on-separate-machines.md). All of it is of two machines, with the state only in memory.
 
 On machines that carried the main load with ease, a pair's p99 was 11 ms where a server without a backup gave 6, and 23 to 27 with the replicas 10 ms apart.
 There, 64 single failures stalled clients for at most 0.83 s. No answer was ever wrong, and no single failure reset a connection.

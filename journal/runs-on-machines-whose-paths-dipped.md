@@ -1,6 +1,6 @@
 # Runs on machines whose paths dipped
 
-These runs on [separate machines](../docs/separate-machines.md) came after [the first ones](runs-on-machines-as-they-came.md), and led to [waiting out one slow path](one-slow-path.md).
+These runs on [separate machines](separate-machines.md) came after [the first ones](runs-on-machines-as-they-came.md), and led to [waiting out one slow path](one-slow-path.md).
 No set was turned down. Times are in ms, and runs are in order. Set B had its replicas 10 ms apart. Stolen time is the primary's, and then the backup's.
 The round trip is the median of pings between the replicas, under the load.
 

@@ -15,8 +15,8 @@ different, `--inject stack`, and TLS on the link. Every answer is checked.
 
 ## How it was measured
 
-One virtual machine with 32 cores held the whole [lab](../docs/benchmarks.md): both machines, etcd and the clients. So the link has
-no real delay. [Separate machines](../docs/separate-machines.md) have a page of their own. Times are in ms, and each figure has a letter:
+One virtual machine with 32 cores held the whole [lab](../docs/testing/benchmarks.md): both machines, etcd and the clients. So the link has
+no real delay. [Separate machines](separate-machines.md) have a page of their own. Times are in ms, and each figure has a letter:
 
 | | machine | commit | runs |
 |---|---|---|---|

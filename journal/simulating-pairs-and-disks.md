@@ -28,7 +28,7 @@ Against the old protocol the check failed ten seeds in the first 50. Faults most
 |---|---|---|
 | After a power cut, every older connection hung | 1 in 1,000 with single faults | The store dropped a checkpoint's table of connections while its disk was failing to open, and that disk later counted. |
 | A machine threw away the state that it had just recovered | 1 in 2,500 | It took the answer to a routine read for the answer to its claim. |
-| A RST never left | 2 in 2,500 | [Bug 176](bug-176-a-power-cut-loses-a-reset.md). |
+| A RST never left | 2 in 2,500 | [Bug 176](bugs/176-a-power-cut-loses-a-reset.md). |
 | A new primary dropped the spare's link as nonsense | 2 in 3,000 | The spare's summons arrived just after the standby had claimed by itself. |
 | After a switchover the new backup refused the image's key | one seed of the gate's; its script, 9 of 40 | A sender had begun a resync while the disk still held the shadow, and before it tracked the guest's writes. Starting that then began its log anew. Now such a sender waits for the disk. |
 | A sound primary went alone beside a warm spare | 1 in 3,000 | The faulty machine had restarted and beaten that spare to the place, and the primary then forgot the spare. |
@@ -55,5 +55,5 @@ Guessing a script failed for two of the eight, in five tries. What worked was to
 | 5 | The misread claim, above. |
 | 3 | The simulator's mistake: it blamed a machine for stopping in mid-recovery, though its disk had the state. |
 | 3 | The same complaint as those eight. [Traced later](tracing-the-last-fresh-seeds.md), they were the misread claim too. |
-| 3 | [Bug 177](bug-177-disks-behind-a-full-network-hold-output.md), by their complaint. One was traced. |
-| 1 each | Bugs [175](bug-175-a-surge-costs-a-slower-backup.md), [178](bug-178-a-thin-link-stalls-three-machines.md), [179](bug-179-a-silent-joiner-keeps-the-spare-out.md), [217](bug-217-a-new-backup-took-back-some-window.md), [218](bug-218-a-stopped-standby-gives-up-its-guest.md) and [219](bug-219-a-forgotten-backup-asks-to-be-restarted.md). |
+| 3 | [Bug 177](bugs/177-disks-behind-a-full-network-hold-output.md), by their complaint. One was traced. |
+| 1 each | Bugs [175](bugs/175-a-surge-costs-a-slower-backup.md), [178](bugs/178-a-thin-link-stalls-three-machines.md), [179](bugs/179-a-silent-joiner-keeps-the-spare-out.md), [217](bugs/217-a-new-backup-took-back-some-window.md), [218](bugs/218-a-stopped-standby-gives-up-its-guest.md) and [219](bugs/219-a-forgotten-backup-asks-to-be-restarted.md). |

@@ -1,7 +1,7 @@
 # The simulator, and what it found
 
 The protocol's worst states last microseconds, and real processes rarely land a fault in them. How
-to use the simulator, and what it checks, is in [docs/simulator.md](../docs/simulator.md).
+to use the simulator, and what it checks, is in [docs/testing/simulator.md](../docs/testing/simulator.md).
 
 ## Choices
 

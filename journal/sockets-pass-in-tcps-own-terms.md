@@ -8,7 +8,7 @@ We weighed three options, and built only the last.
 
 1. Copy `Connection` objects as they are. Any change to the class, or to Debian's lwIP, would break that silently.
 2. Pass only byte streams and sequence numbers, as Linux's `TCP_REPAIR` does, and cut the segments afresh. lwIP takes an ACK only against segments that it holds, so we would have had to rebuild them anyway.
-3. Pass RFC 9293's variables and each segment, in [tagged records](../docs/handover-format.md). Out-of-order segments pass too, since the host has SACKed them.
+3. Pass RFC 9293's variables and each segment, in [tagged records](../docs/internals/handover-format.md). Out-of-order segments pass too, since the host has SACKed them.
 
 The records ride in the stream that `abreast restart` already used for files. A fast recovery in progress, the segment being timed and the clients' budgets are left behind: losing them costs only time.
 

@@ -1,6 +1,6 @@
 # Some client must hear the backup
 
-Since [bug 160](bug-160-probes-reset-clients-behind-a-nat.md), the keepalives below carry an old ACK, so that they can end no connection.
+Since [bug 160](bugs/160-probes-reset-clients-behind-a-nat.md), the keepalives below carry an old ACK, so that they can end no connection.
 
 **Problem.** The backup sends all answers, and only ARP showed that it could. A filter on source addresses, a black hole or a stuck sending thread lets ARP pass.
 The service was then down for good, while the status said `protected`.
@@ -43,6 +43,6 @@ and for a full network to clear, which may be why. The first is now bounded, [by
 
 ## Limits
 
-- One client that hears the backup, or says so, acquits it. So a filter on some clients goes unnoticed [unless they answer pings](bug-114-clients-that-only-the-backup-could-not-reach.md), and so does one stuck sending thread of two, until its queue is full and stops the other.
+- One client that hears the backup, or says so, acquits it. So a filter on some clients goes unnoticed [unless they answer pings](bugs/114-clients-that-only-the-backup-could-not-reach.md), and so does one stuck sending thread of two, until its queue is full and stops the other.
 - Nobody acknowledges a RST, so a client that waits for nothing else shows nothing.
 - If every client is over 300 ms away, their late replies may pass for replies to the detour.

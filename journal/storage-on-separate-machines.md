@@ -15,7 +15,7 @@ The smallest set that answers them is three machines, one member of etcd, and cl
 No to the first: every set had stalls over 2 s and released alone, and the median set's p99 was eight times `solo`'s. To the second: nothing was lost on any set, but only one kept both times, and that barely.
 There were 145 million answers in the runs with faults, and 11 million around the power cuts. None was wrong, and every card that was touched was proved at the end.
 
-The build was `b5e030a4`. Three sets ran side by side, on [these machines](../docs/separate-machines.md#the-machines), and none was turned down. Times are in ms.
+The build was `b5e030a4`. Three sets ran side by side, on [these machines](separate-machines.md#the-machines), and none was turned down. Times are in ms.
 Each machine's status was recorded four times a second, with its stolen time. Percentiles are of the four clients' histograms together.
 
 ## Latency

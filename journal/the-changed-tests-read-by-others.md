@@ -88,10 +88,10 @@ By a reader who wrote none of them. It covers each change since `94e9f9b8` that 
 | 483 excused an old disk | That failure is real, and is now under bug 211. |
 | The crash trial's lost assertion | Put back. |
 | The model assumes rule 25 | Its README says so. It is not mended. |
-| The order in which a link's lanes end | Any order again: see [bug 940](bug-940-a-crash-went-round-the-machines.md). |
+| The order in which a link's lanes end | Any order again: see [bug 940](bugs/940-a-crash-went-round-the-machines.md). |
 | The oracle's two wide excuses; system tests without storage | Not mended. |
 
 The third reader also found `core_not_tracked`, `test_late_disks` and `test_old_states` as strict as before.
 
 Two later changes were read by a fourth. `test_twins_with_different_arguments` demanded bug 651, and now demands that such a joiner takes over under load.
-The new test of bug 600 failed once on crowded cores, by [bug 700](bug-700-a-failed-join-costs-a-spare-its-warmth.md), so its check of the sound machines is now marked for that. It still demands that those two form the pair.
+The new test of bug 600 failed once on crowded cores, by [bug 700](bugs/700-a-failed-join-costs-a-spare-its-warmth.md), so its check of the sound machines is now marked for that. It still demands that those two form the pair.

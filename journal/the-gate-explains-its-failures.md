@@ -17,10 +17,10 @@ One test turned out to rest on that: on three or six cores a join fitted within 
 
 | test | what is known |
 |---|---|
-| `FiftyPairs`, after 55.5 s | Its traceback ends in `lab up`, before any client or fault, so no answer was wrong and no state lost. Its last line was cut off. The time fits [bug 607](bug-607-a-machine-exited-if-etcd-was-slow-as-it-started.md), which failed it in the same place after 60.7 s, and is fixed. |
+| `FiftyPairs`, after 55.5 s | Its traceback ends in `lab up`, before any client or fault, so no answer was wrong and no state lost. Its last line was cut off. The time fits [bug 607](bugs/607-a-machine-exited-if-etcd-was-slow-as-it-started.md), which failed it in the same place after 60.7 s, and is fixed. |
 | Both `Hogs` tests, which began as that one failed | **Unexplained.** No reason was kept. To force it, the old programs ran `FiftyPairs` and then both on six crowded cores. The first failed, and both passed. Both read the replicas' `smaps_rollup` under a timed load, but that is a guess. |
-| `test_cores`, a SIGSEGV after a takeover, at `94e9f9b8` | That tree had [bug 330](bug-330-the-scavenger-punched-out-its-own-stack.md), which shows just so. There is no stack, so that is not proved. |
-| `test_archives`, a disk struck as slow | [Bug 227](bug-227-a-large-write-can-strike-a-disk.md)'s kind. Not repeated. |
+| `test_cores`, a SIGSEGV after a takeover, at `94e9f9b8` | That tree had [bug 330](bugs/330-the-scavenger-punched-out-its-own-stack.md), which shows just so. There is no stack, so that is not proved. |
+| `test_archives`, a disk struck as slow | [Bug 227](bugs/227-a-large-write-can-strike-a-disk.md)'s kind. Not repeated. |
 | `ALongUploadGetsAScaledWindow`, at `94e9f9b8` | By reading, an upload then had to bring four windows within one period, of about five round trips, or its count began again. A leaky bucket has replaced that. No failure showed in 100 runs. The old code was not run again. |
 | Twenty switchovers, with a stall of 2,054 ms. A thin line, with 0.5% too many bytes | **Unexplained.** [The tries](#tries-at-the-unexplained-failures) are below. The host was stealing up to 48%. |
 
@@ -30,7 +30,7 @@ One test turned out to rest on that: on three or six cores a join fitted within 
 
 | failure | cause |
 |---|---|
-| The packet fuzzer | [Bug 831](bug-831-overlapping-sack-blocks-were-read-two-ways.md). |
+| The packet fuzzer | [Bug 831](bugs/831-overlapping-sack-blocks-were-read-two-ways.md). |
 | Every guest, under the address sanitizer | The new stack canary read a fifth key from an array of four. |
 | `test_verifying_catches_a_core_whose_writes_are_missed` | The fix of bug 168 repaired the bug that the test plants. |
 | One test each in `test_late_disks`, `test_old_states` and `test_bad_input` | They expected a log line, a kept record without a checksum, and a refusal, which the fixes of bugs 323, 629 and 651 had changed. |
@@ -66,7 +66,7 @@ These ran on `0fb2fe35`, on three cores. To imitate the host, a real-time proces
 
 ## The run on `e0f0fb5e`
 
-It failed `sim_overload`, with seed 263838296704086, which is [bug 178](bug-178-a-thin-link-stalls-three-machines.md). A trial beforehand had stopped at the first such seed, and so had hidden this one: give it `--most-failures`.
+It failed `sim_overload`, with seed 263838296704086, which is [bug 178](bugs/178-a-thin-link-stalls-three-machines.md). A trial beforehand had stopped at the first such seed, and so had hidden this one: give it `--most-failures`.
 The run was ended after its unit tests. Its system tests, but for `FiftyPairs`, were then run apart on 16 cores, and all 812 passed.
 
 ## With the default storage
@@ -75,9 +75,9 @@ The run was ended after its unit tests. Its system tests, but for `FiftyPairs`, 
 
 | test | what is known |
 |---|---|
-| `VerifiedWarmSpare`, in an earlier run | [Bug 890](bug-890-a-standing-backlog-kept-the-spare-cold.md), which is fixed. |
-| Two of `Shortages` | [Bug 1020](bug-1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md), which is fixed. |
-| `SlowEtcd`, answers that come a little late | A stall of 3.3 s: [bug 1021](bug-1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md), whose fix was undone. |
+| `VerifiedWarmSpare`, in an earlier run | [Bug 890](bugs/890-a-standing-backlog-kept-the-spare-cold.md), which is fixed. |
+| Two of `Shortages` | [Bug 1020](bugs/1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md), which is fixed. |
+| `SlowEtcd`, answers that come a little late | A stall of 3.3 s: [bug 1021](bugs/1021-a-sole-disk-and-a-slow-etcd-stalled-a-takeover.md), whose fix was undone. |
 
 ## Seeds that were not traced
 
@@ -108,9 +108,9 @@ Both `Hogs` tests failed too: the flood left 564 MiB where under 545 are allowed
 
 A reviewer read the changed tests, and these objections are open:
 
-- The new excuse in the oracle's `before_discarding_state` matches bug 221, and probably hides it. It did, and [is gone](bug-221-a-forgotten-claim-costs-a-second-load.md).
+- The new excuse in the oracle's `before_discarding_state` matches bug 221, and probably hides it. It did, and [is gone](bugs/221-a-forgotten-claim-costs-a-second-load.md).
 - `test_a_primary_that_once_missed_a_file_is_a_twin_after_a_switchover` no longer reached its subject. **Mended:** its file is now larger than `memory_mib`, and it fails without the fix of bug 120.
-- No real Go guest is tried with a sealed vDSO. (One has been since: see [bug 742](bug-742-a-sealed-vdso-went-unnoticed.md).)
+- No real Go guest is tried with a sealed vDSO. (One has been since: see [bug 742](bugs/742-a-sealed-vdso-went-unnoticed.md).)
 - `only_unwitnessed_disk_is_left`, and the exemption of every RST in `replays.cc`, are too wide. The first now demands that no replica lives, that the machine which waits has the one whole disk that counts, and that the arbiter really lacks its position. The second now covers only connections that have sent a crashing request.
 - The gate of rule 25 now catches three planted bugs before the oracle can. One should disable that gate too.
 - docs/promises.md still says that a healthy pair needs no arbiter, without the new exceptions.
@@ -121,9 +121,9 @@ It passed, in 35 minutes. The three planted bugs were aimed anew, and the plain 
 `CTEST_LINE` reads a verdict of two lines. The upgrade's test passed 11 more runs and stays untraced, but the lab now says how a machine ended.
 The objections about rule 25's planted bugs and docs/promises.md are met. A reviewer of the later changes found three tests looser, and that is open:
 
-- The simulator's check of a sole disk trusts the product's own mark of bug 1021, and doesn't bound when that is set. Since then [the mark is gone](bug-998-a-power-cut-after-a-slow-takeover-needs-a-revival.md), and so is the check's exception.
+- The simulator's check of a sole disk trusts the product's own mark of bug 1021, and doesn't bound when that is set. Since then [the mark is gone](bugs/998-a-power-cut-after-a-slow-takeover-needs-a-revival.md), and so is the check's exception.
 - A fleet's random faults now wait out the moment that shows bug 1050, which has a marked test of its own. **Mended:** that bug is fixed, and the wait is gone.
-- `Shortages` with `--stored` can pass without meeting a shortage. **Mended:** [it demands the reason again](bug-1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md).
+- `Shortages` with `--stored` can pass without meeting a shortage. **Mended:** [it demands the reason again](bugs/1020-a-storing-primary-lost-its-only-thread-to-a-joiner.md).
 
 `test_but_gets_no_file_that_another_user` would also have passed if every `open` failed. It now also has two users create one name at once, and demands that the maker gets the file, and the other `EACCES` unless the mode lets it in. Among 14 tests at a time, the SYN flood of `Hogs` once more missed its limit of memory, by 1 MiB.
 
@@ -155,11 +155,11 @@ The test is unchanged, and can still fail where its four cores are shared. It wa
 
 **`--stored`.** At `d9eda699` 115 of its 120 tests ran, two at a time, and all passed. The four of `Shortages` ran later, on four cores and not eight. The one test of `test_overload` that declares twelve cores did not run.
 
-**One more seed of [bug 178](bug-178-a-thin-link-stalls-three-machines.md),** by its trace: 130179270842270 with `--overload`, in one run of that test's 600. A thin link healed while the standby was being asked to take over.
+**One more seed of [bug 178](bugs/178-a-thin-link-stalls-three-machines.md),** by its trace: 130179270842270 with `--overload`, in one run of that test's 600. A thin link healed while the standby was being asked to take over.
 
 ## The run on `d9eda699`, and a review at `2f9cb119`
 
-`d9eda699` passed here, and failed in CI by [bug 1160](bug-1160-a-test-failed-its-own-clients-dial.md). A reviewer who wrote none of it then read the changed tests, and ran nothing. The verdicts are model-labelled.
+`d9eda699` passed here, and failed in CI by [bug 1160](bugs/1160-a-test-failed-its-own-clients-dial.md). A reviewer who wrote none of it then read the changed tests, and ran nothing. The verdicts are model-labelled.
 
 The three earlier objections are met. The sole-disk check has lost both exceptions. The fleet's `endure` has lost its wait. `Shortages` demands the logged reason again, and only bug 1020's own test accepts a join that fits.
 

@@ -52,15 +52,15 @@ So a kind is a patch that eases one check by just what its bug costs, and [judge
 
 | seeds, at `ec15c365` | the trace | the patch |
 |---|---|---|
-| 85022773879035, 85022773894482, 85022773925964 (P3) | [Bug 178](bug-178-a-thin-link-stalls-three-machines.md): a link is slow, and the standby claims | A stall may last 4 s |
-| 85022773891821 (a window) | [Bug 217](bug-217-a-new-backup-took-back-some-window.md): a new backup's question | An empty segment may offer two bytes less |
+| 85022773879035, 85022773894482, 85022773925964 (P3) | [Bug 178](bugs/178-a-thin-link-stalls-three-machines.md): a link is slow, and the standby claims | A stall may last 4 s |
+| 85022773891821 (a window) | [Bug 217](bugs/217-a-new-backup-took-back-some-window.md): a new backup's question | An empty segment may offer two bytes less |
 | 85022773887394 (P5) | The primary is revived, and etcd's answer is lost. etcd is put back, and the same primary then restores its earlier record. It had released nothing in between, and has the latest state. | That is allowed, as it already is after a switchover that nobody heard of |
 | 85022773967917 (P5) | etcd forgets that the primary went alone, of which the primary never heard. The backup writes its record 6 ms after their link has healed. The check looks every 10 ms, and so took the partner for silent. | The check also looks at the write. The run then ends as one in which only a swap was forgotten. |
 
-Neither seed of P5 loses an answer or gives a wrong one. Both lie at the edge of [bug 83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md), under whose number they stand, and in both the check is stricter than the promise. Their patches could become the checks.
+Neither seed of P5 loses an answer or gives a wrong one. Both lie at the edge of [bug 83](bugs/83-nothing-is-left-to-tell-of-a-newer-state.md), under whose number they stand, and in both the check is stricter than the promise. Their patches could become the checks.
 
 About 20,000 fresh seeds with the options of the other tests had no failure. That is some three times what the gate draws, so rarer kinds may remain. One seed of `--overload` from another search, 80277358687492, is bug 178 too.
-The gate's own overloads at `62e35a90` then had two failures. 71066778869296 is [bug 412](bug-412-a-full-network-is-taken-for-something-else.md), a wrong reason on a full network, which is now a fifth kind.
+The gate's own overloads at `62e35a90` then had two failures. 71066778869296 is [bug 412](bugs/412-a-full-network-is-taken-for-something-else.md), a wrong reason on a full network, which is now a fifth kind.
 In 71066778869516 a thin link let no pair form, and a client stalled before any claim. So the sign of bug 178 is now the summons too. Both runs pass with their patches.
 
 ## The two tests that had failed

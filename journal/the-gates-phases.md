@@ -26,7 +26,7 @@ So its cause is not known. The test is unchanged, and no longer runs beside a co
 **The simulators run last, at idle priority.** With sixteen shards of `simulator_test` under each sanitizer beside it, `WebTest.StrangersFromManyAddressesKeepNobodyOut` missed its deadline under the thread sanitizer.
 So the unit tests that have deadlines now run without those. The simulators and Spin fill the cores that the system tests leave idle, once the heaviest quarter of those has begun. Nothing is dropped.
 
-**Looking for tests that fail by chance.** Twice a tree passed the gate, and then failed it on one new test. Both were faults of the product ([bug 154](bug-154-a-dying-primary-was-copied-over-its-twin.md), and [a large write](one-large-write-cost-a-copy.md)).
+**Looking for tests that fail by chance.** Twice a tree passed the gate, and then failed it on one new test. Both were faults of the product ([bug 154](bugs/154-a-dying-primary-was-copied-over-its-twin.md), and [a large write](one-large-write-cost-a-copy.md)).
 So the system tests that reserve at most six cores were run in random order on 16 cores, beside other labs, at load averages of 50 to 180. That made 1,095 runs of 646 tests, on several commits, and three failed.
 
 | test | cause | remedy |

@@ -78,5 +78,5 @@ The bound needs chance that is the same in each try. The first version replaced 
 | shows the high bits of RDTSC, from generated code | 1 | 1 |
 
 Twins agree on those bits, and no later replay does. So RDTSC now faults wherever it is, and unread code needs a setting. That server then came back from 12 of 12 cuts with the setting, and as many without it. The thousand have not been repeated.
-[What is left under the default](bug-346-a-replay-reads-another-time-in-the-kernels-page.md#the-other-unseen-inputs) is code that hides RDRAND inside another instruction, or that asks which processor it is on by an untrapped `CPUID`.
+[What is left under the default](bugs/346-a-replay-reads-another-time-in-the-kernels-page.md#the-other-unseen-inputs) is code that hides RDRAND inside another instruction, or that asks which processor it is on by an untrapped `CPUID`.
 That can leave the service down, with a note. It gives no wrong answer unasked.

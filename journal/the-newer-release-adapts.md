@@ -34,4 +34,4 @@ The rejected ones were ruled out on paper.
 
 `abreast check` compares versions, and starts no guest. The stand-in's reader is this release's, so only a unit test shows a reader giving defaults to fields that are missing. No fleet has been upgraded.
 
-The bound of 100 ms on a stall is missed: [bug 337](bug-337-a-replica-leaves-before-the-spare-has-joined.md) has the figures.
+The bound of 100 ms on a stall is missed: [bug 337](bugs/337-a-replica-leaves-before-the-spare-has-joined.md) has the figures.

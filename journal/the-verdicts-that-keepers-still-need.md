@@ -16,4 +16,4 @@ No run lost anything. Without `Parting`, three unit tests left the service on a 
 **All four stay.** The study expected the third seat to measure both cards. But it only votes for whoever asks first, and a sick machine that wins goes on serving badly, since it has a keeper and needs no joiner. To delete them, the voter would have to compare the two.
 
 **The other direction.** A primary with a long queue of its own hands over on mere suspicion, but only beside a warm spare. Without one, a card that is slow on the way in stalled clients for over 2 s in 6 of 6 trials of the real programs, which lost nothing.
-Letting it hand over beside a keeper too changed the primary for no gain in 4 of 300 simulated overloads. A real overload would do that once a minute, against rule 22, so it was not kept. [That stall](bug-107-a-primary-with-a-slow-card-never-yielded.md) remains.
+Letting it hand over beside a keeper too changed the primary for no gain in 4 of 300 simulated overloads. A real overload would do that once a minute, against rule 22, so it was not kept. [That stall](bugs/107-a-primary-with-a-slow-card-never-yielded.md) remains.

@@ -14,7 +14,7 @@ With `when_alone = "pause"`, a primary put out a backup that was stopping, and i
 It now ends only once somebody has written the record between two writes of its own. The script lost the state with 194 of 200 seeds, and now with none.
 A primary that dies in the last 0.1 s before the standby ends still takes the state with it, as one that dies just afterwards does. The check has no excuse for that, so a fresh seed may show it.
 
-**The simulated operator** had restarted any standby that asked for help. Without that, 3 of about 31,000 seeds never recovered, which is [bug 250](bug-250-a-standby-that-distrusts-etcd-never-rejoins.md).
+**The simulated operator** had restarted any standby that asked for help. Without that, 3 of about 31,000 seeds never recovered, which is [bug 250](bugs/250-a-standby-that-distrusts-etcd-never-rejoins.md).
 The operator now does so only in that bug's conditions, and only after rule 21 has been checked for 5 s.
 
 ## A try passed for a diagnosis
@@ -36,7 +36,7 @@ The second was the product's. A duplicate of an ARP answer passed for a quick an
 | the longest of 16 (100 seeds) | 10 | 4 | 0 |
 | the longest of 8, and no request follows another within that distance (300 seeds): chosen | 0 | 0.3 | 0.3 |
 
-The last failure of `lossy_client/2` was [bug 220](bug-220-a-stored-reset-acknowledges-too-much.md). That of `mute_backup` was not traced, so its test keeps its mark.
+The last failure of `lossy_client/2` was [bug 220](bugs/220-a-stored-reset-acknowledges-too-much.md). That of `mute_backup` was not traced, so its test keeps its mark.
 
 ## What was left
 
@@ -46,7 +46,7 @@ Over 52,000 more seeds had four failures, and each has a script.
 |---|---|
 | `spare_beaten` | The faulty machine restarted and beat the warm spare to the place, so the primary forgot that spare, and later went alone. It now goes on counting on a spare if it enrols the machine that it had put out. |
 | `failed_card` | Bug 9, with the default timing. The spare had not been fed in the half second since the pair had formed. |
-| `joiner_on_thin_link` | [Bug 178](bug-178-a-thin-link-stalls-three-machines.md): every link was slow, and four tries at pairing took 2 s. |
+| `joiner_on_thin_link` | [Bug 178](bugs/178-a-thin-link-stalls-three-machines.md): every link was slow, and four tries at pairing took 2 s. |
 | `distrustful_standby` | Bug 250, with three machines. |
 
 Two older failures no longer show. `three_blackouts` had outlasted a run's patience, before blackouts were allowed for. `false_alarm` passes with 4,000 seeds, and its cause is unknown.
@@ -62,9 +62,9 @@ When etcd was then put back to a snapshot, it wrote its old record again. It now
 
 | seed | check | cause |
 |---|---|---|
-| 93045936424271 | rule 20 | [Bug 222](bug-222-a-standby-is-not-taken-back-when-the-spare-dies.md). A backup was put out for its full disk, and the spare was destroyed 5 ms later. Its script is in `spare_dies_in_pairing`. |
+| 93045936424271 | rule 20 | [Bug 222](bugs/222-a-standby-is-not-taken-back-when-the-spare-dies.md). A backup was put out for its full disk, and the spare was destroyed 5 ms later. Its script is in `spare_dies_in_pairing`. |
 | 220623431794978, overloaded | clock | The oracle's. A new primary's clock is behind by as long as its last stamp waited in the queues, and the check allows that. But it measured the queues at the takeover, when they had drained from 120 ms to 11. It now takes the wait of what arrived last. The script is in `takeover_as_queues_drain`. |
-| 4400795 | P6 | [Bug 221](bug-221-a-forgotten-claim-costs-a-second-load.md). Its commit had not been kept, so the simulator was later built for each, from `4c0ccdbe` backwards. The seed fails at `5d42b899` and `ab4828ec`. After a blackout b loads its disk and its claim is written, but etcd forgets that as it answers. Two seconds later b takes the refusal of its next try for another machine's write, and discards the guest that it had loaded. It had released nothing, and its disk was unharmed. |
+| 4400795 | P6 | [Bug 221](bugs/221-a-forgotten-claim-costs-a-second-load.md). Its commit had not been kept, so the simulator was later built for each, from `4c0ccdbe` backwards. The seed fails at `5d42b899` and `ab4828ec`. After a blackout b loads its disk and its claim is written, but etcd forgets that as it answers. Two seconds later b takes the refusal of its next try for another machine's write, and discards the guest that it had loaded. It had released nothing, and its disk was unharmed. |
 
 ## A witness at an old copy of etcd
 

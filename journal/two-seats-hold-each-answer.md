@@ -4,7 +4,7 @@
 its link dies, it wins the record and answers alone, and then its disk goes. That took 3 of 5 runs beside a warming spare, and 1 of 3 beside a warm one. Bugs 7, 9, 107, 225, 227, 410, 415, 604 and 1150 all had that cause.
 [The window](a-pair-outranks-a-lone-replica.md), its overtime, summonses and `JoinWatch` had each narrowed it. None could close it, since a dead link looks the same from both ends.
 
-**The design.** Output leaves only when two of three seats hold it. [architecture.md](../docs/architecture.md#keepers) has the rules. This entry has the choices in `Durability`.
+**The design.** Output leaves only when two of three seats hold it. [architecture.md](../docs/internals/architecture.md#keepers) has the rules. This entry has the choices in `Durability`.
 
 | choice | taken | not taken, and why |
 |---|---|---|
@@ -32,4 +32,4 @@ Where only one machine has storage, the others at first didn't wait for it, whic
 **What stayed.** `Parting` guards against stopping a replica whose partner can't reach the clients, which no vote shows. So it is about the stall, and not about data.
 
 **Drift.** After a takeover all of the twins' drift crosses the link before any answer leaves. Its bound of 48 MiB is 0.4 s at 1 Gbit/s, and `DriftBound` lowers it on a link that has been seen to carry less.
-It is still not enforced while the twins' threads wait for different things, since that would [copy a hang](bug-602-a-drifted-twin-stalls-a-takeover.md), and so lose data to save time. Such a pair says that it is not protected at three times the bound.
+It is still not enforced while the twins' threads wait for different things, since that would [copy a hang](bugs/602-a-drifted-twin-stalls-a-takeover.md), and so lose data to save time. Such a pair says that it is not protected at three times the bound.

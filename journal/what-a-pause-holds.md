@@ -20,7 +20,7 @@
 - **Neither change was kept.** The first trades 15 comparisons of cached pages for three faults, which cost more. The second took a cold page from 0.58 to 0.50 µs in a program of its own, which is 2 µs of a pause.
 - The other 57 pages of a cut are the runtime's. Of their 384 noted lines 258 had changed, so exact notes would save a third at most.
 - `take_all` itself takes 7 µs, with the watch. The lab's whole life had two searches.
-- **Patched stores stay off.** They gain nothing at this load, and [a server may read its code](bug-670-node-copied-patched-code.md). They are for a guest whose core is nearly full.
+- **Patched stores stay off.** They gain nothing at this load, and [a server may read its code](bugs/670-node-copied-patched-code.md). They are for a guest whose core is nearly full.
 
 ## Higher rates
 

@@ -1,6 +1,6 @@
 # What the fixes cost at the main load
 
-Each [bug's entry](bugs.md) has its own costs. These are their sum, by `./run bench main --seconds 10`, on an otherwise idle virtual machine with 32 EPYC cores. The two commits ran in turn, three times each. Times are in ms.
+Each [bug's entry](bugs/README.md) has its own costs. These are their sum, by `./run bench main --seconds 10`, on an otherwise idle virtual machine with 32 EPYC cores. The two commits ran in turn, three times each. Times are in ms.
 
 | | p50 | p99 | p99.9 | longest wait | link's bytes a request |
 |---|---|---|---|---|---|
@@ -25,7 +25,7 @@ The stall at a kill is about 6 ms longer, and a rejoin took 3.0 to 3.3 s against
 | `6b8b72c` | 0.094, 0.086, 0.083 | 0.32, 0.29, 0.27 | 1.2, 1.0, 0.96 | 329, 325, 324 | 124, 115, 115 | 320 to 325 | 111 to 122 |
 | `650c54e` | 0.129, 0.118, 0.114 | 0.46, 0.42, 0.42 | 1.8, 1.5, 1.4 | 334, 331, 328 | 123, 122, 118 | 324 to 331 | 113 to 123 |
 
-Apart from the main load, the fixes of bugs [109](bug-109-a-proxy-hid-that-members-were-missing.md) and [110](bug-110-a-backup-waited-after-a-member-stood-still.md) have each replica of a pair read etcd's list of members, and each member's metrics, every 10 s.
+Apart from the main load, the fixes of bugs [109](bugs/109-a-proxy-hid-that-members-were-missing.md) and [110](bugs/110-a-backup-waited-after-a-member-stood-still.md) have each replica of a pair read etcd's list of members, and each member's metrics, every 10 s.
 
 ## Availability
 
@@ -43,7 +43,7 @@ These are waits that `6b8b72c` did not have. Each bought an end to lost data or 
 | 124 | A machine was put out for losing frames. | It stays out for 3 s. |
 | 139 | A surge of requests is too much for both twins. | The backup stays, and clients waited 7 to 12 s at five times the main load, against about 4 s when it was dropped. |
 
-That of bug [83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md) has each ask one member for its status as often, and has every machine write a small file whenever the record changes.
+That of bug [83](bugs/83-nothing-is-left-to-tell-of-a-newer-state.md) has each ask one member for its status as often, and has every machine write a small file whenever the record changes.
 
 ## The fixes of bugs 600 to 683
 
@@ -106,5 +106,5 @@ By `./run bench main --seconds 8`, and the small load for 5 s, on an otherwise i
 
 So the cost is still that of the first fixes: p99 is 2.6 times what it was, and 12 times without storage. The later fixes added nothing that these runs can show.
 
-**A rollback is slower.** In `./run bench deploy`, a build that exits kept clients waiting for 1,969, 2,087, 2,027 and 2,326 ms. The figure in the manual had been 1,159. See [bug 335](bug-335-a-deploy-stalls-clients-for-too-long.md#at-the-main-load).
+**A rollback is slower.** In `./run bench deploy`, a build that exits kept clients waiting for 1,969, 2,087, 2,027 and 2,326 ms. The figure in the manual had been 1,159. See [bug 335](bugs/335-a-deploy-stalls-clients-for-too-long.md#at-the-main-load).
 `./run bench volume` did not end within the 100 s that it was given, in three runs, so the mount has no new figure.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Bugs [7](bug-07-false-alarms-cost-the-backup-again-and-again.md), [9](bug-09-a-primary-whose-ip-was-filtered-stayed.md) and [107](bug-107-a-primary-with-a-slow-card-never-yielded.md) each put a sound replica out.
+Bugs [7](bugs/07-false-alarms-cost-the-backup-again-and-again.md), [9](bugs/09-a-primary-whose-ip-was-filtered-stayed.md) and [107](bugs/107-a-primary-with-a-slow-card-never-yielded.md) each put a sound replica out.
 At `9392a07` the survivor's death then lost the state. [The pair rule](a-pair-outranks-a-lone-replica.md) answers that with a third machine. This entry is about a pair that has no warm spare.
 
 ## What is lost now

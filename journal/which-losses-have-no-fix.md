@@ -10,8 +10,8 @@
 | 154 | No fix for wrong contents, or for a silent backup. | A third takeover, and a lost mount | A file that the server has never had (150 lines). |
 | 211 | It is fixed, but for the stated limit of a sole disk. | | |
 | 7 | No fix without a spare. | A request that writes much memory | |
-| 410, in a later review | [No fix without a third machine.](bug-410-a-standby-stops-just-after-its-primary-has-died.md#a-review) | A stop while a spare joins | |
-| 415, likewise | [No fix for a slowness of over 2 s.](bug-415-a-slow-primary-is-put-out-while-the-spare-is-cold.md#a-review) What it loses is the limit of any lone replica. | | A shorter slowness, which a setting bears |
+| 410, in a later review | [No fix without a third machine.](bugs/410-a-standby-stops-just-after-its-primary-has-died.md#a-review) | A stop while a spare joins | |
+| 415, likewise | [No fix for a slowness of over 2 s.](bugs/415-a-slow-primary-is-put-out-while-the-spare-is-cold.md#a-review) What it loses is the limit of any lone replica. | | A shorter slowness, which a setting bears |
 | 9, 107 | What they lose is the limit of any lone replica. | | They have no proof. A further probe might close them, so they stay open as outages. |
 
 Speed work began once the third column was done. The last column was still open then.
@@ -53,8 +53,8 @@ A reviewer read the attempts that followed, and ran nothing. The arguments of 15
 | 641 | A deploy that returns while its build is still on trial |
 | 980 | Reading AIO's request while its caller sleeps, or refusing asynchronous writes at a stale end |
 
-Since then the waits of [83](bug-83-nothing-is-left-to-tell-of-a-newer-state.md#a-wait-for-the-kept-records-sync) and [211](bug-211-a-disk-that-has-lost-its-last-writes-can-serve.md#a-second-try-they-wait-for-at-most-100-ms) were built. Each narrows its bug, neither closes it, and neither was kept.
-Two tries at [what is left of 960](bug-960-only-a-late-spare-knew-of-a-later-state.md#two-failed-tries-at-what-is-left) failed. [29's generation ID](bug-29-a-copy-of-a-lone-primary-served-its-old-state.md#the-virtual-machines-generation-id) has an argument, which no reviewer has read, and no attempt.
+Since then the waits of [83](bugs/83-nothing-is-left-to-tell-of-a-newer-state.md#a-wait-for-the-kept-records-sync) and [211](bugs/211-a-disk-that-has-lost-its-last-writes-can-serve.md#a-second-try-they-wait-for-at-most-100-ms) were built. Each narrows its bug, neither closes it, and neither was kept.
+Two tries at [what is left of 960](bugs/960-only-a-late-spare-knew-of-a-later-state.md#two-failed-tries-at-what-is-left) failed. [29's generation ID](bugs/29-a-copy-of-a-lone-primary-served-its-old-state.md#the-virtual-machines-generation-id) has an argument, which no reviewer has read, and no attempt.
 
 ## A fourth review, at `2f9cb119`
 
@@ -79,4 +79,4 @@ Each way of the third review was then tried or argued, but for bug 6's power cut
 | 960 | Covered, but for a second spare: one spare's word ends the wait for all. Untried: keep the warm spare's name in the kept record. |
 | 980 | Untried on the old runtime: refuse an unseen write at a known end, or ask for the size first. |
 
-Since then a small load on crowded cores has shown [bug 1150](bug-1150-a-late-summons-leaves-a-slow-primary-alone.md), which has a fix left to try.
+Since then a small load on crowded cores has shown [bug 1150](bugs/1150-a-late-summons-leaves-a-slow-primary-alone.md), which has a fix left to try.

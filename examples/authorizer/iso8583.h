@@ -1,4 +1,4 @@
-// The subset of ISO 8583:1987 that docs/protocol.md describes. No I/O.
+// The subset of ISO 8583:1987 that docs/testing/protocol.md describes. No I/O.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// The sample card service. docs/protocol.md says what it does.
+// The sample card service. docs/testing/protocol.md says what it does.
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>

@@ -184,7 +184,7 @@ void add_restart_command(CLI::App& app) {
       [=](const Target& target) { restart(target, *options); });
   command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name");
   // This undoes a deploy whose build can't run. It is off because the files may name an older build
-  // by oversight. journal/bug-642-a-deployed-flaw-had-no-way-back.md
+  // by oversight. journal/bugs/642-a-deployed-flaw-had-no-way-back.md
   command->add_flag(
       "--as-configured", options->choices.as_configured,
       "Takes guest.command, environment, cores, max_processes, logs and volumes from the files");

@@ -101,7 +101,7 @@ void add_signal_command(CLI::App& app) {
   command->add_option("--id", options->id,
                       "Repeats a command that failed, without a second signal");
   // This reaches a server that has no checkpoint to go back to. It is off because a signal that
-  // ends the server then loses its memory. journal/bug-643-a-reload-ended-the-server.md
+  // ends the server then loses its memory. journal/bugs/643-a-reload-ended-the-server.md
   command->add_flag("--unrehearsed", options->skips_rehearsal,
                     "Gives it without first trying whether the server outlives it");
   command->callback([=] { run(target->load(), *options); });

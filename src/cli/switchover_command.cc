@@ -44,7 +44,7 @@ void add_switchover_command(CLI::App& app) {
   // This lets a setting be changed one machine at a time. It is off because the backup's settings
   // then become the service's, which may be a mistake, and it has no gain to measure. Use it once
   // you have read which settings differ.
-  // journal/bug-46-a-backup-with-other-settings-counted-as-protection.md
+  // journal/bugs/46-a-backup-with-other-settings-counted-as-protection.md
   command->add_flag("--yes", *confirmed, "Goes over to a backup whose settings differ");
   command->add_flag("--json", *as_json, "Prints one JSON object");
 }

@@ -103,7 +103,7 @@ struct Service {
   // To pause means that no answer rests on one machine's memory alone. It is off because every
   // fault then stalls clients until a backup has joined, beyond the 2 s bound. Neither was
   // measured. Turn it on where a lost answer is worse than an outage.
-  // journal/bug-81-the-state-is-lost-with-its-last-copy.md
+  // journal/bugs/81-the-state-is-lost-with-its-last-copy.md
   Reaction when_alone = Reaction::kServe;
   // To pause means that nothing is answered while no failover is possible. It is off because a
   // healthy pair is safe without etcd, whose outages would become the service's. Neither was
@@ -214,7 +214,7 @@ struct Checkpoint {
   // Has the server's stores that fault most note their own writes, which saves its core a fault for
   // each page: at 150,000 requests a second, p99 was 0.9 ms and not 10. It is off because a server
   // that reads or copies its own code, as Node does, meets the patches. Turn it on for one that is
-  // known not to. journal/bug-670-node-copied-patched-code.md
+  // known not to. journal/bugs/670-node-copied-patched-code.md
   bool patch_stores = false;
   // Proves at each checkpoint that the two images are equal. It is off because 1 GiB holds all
   // output for 1.5 s or more, and a backup is then borne for 60 s. Turn it on only in tests.

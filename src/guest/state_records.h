@@ -1,5 +1,6 @@
-// The form in which one runtime's state passes to the next build's: see docs/handover-format.md.
-// Tags and bits are numbered for good. A body only ever grows at its end.
+// The form in which one runtime's state passes to the next build's: see
+// docs/internals/handover-format.md. Tags and bits are numbered for good. A body only ever grows at
+// its end.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The cases of docs/prior-art.md that are about what may leave.
+// The cases of docs/internals/prior-art.md that are about what may leave.
 #include <gtest/gtest.h>
 
 #include "support/scripted_pair.h"

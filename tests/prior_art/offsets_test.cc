@@ -1,4 +1,5 @@
-// The cases of docs/prior-art.md that are about the table of connections and their offsets.
+// The cases of docs/internals/prior-art.md that are about the table of connections and their
+// offsets.
 #include <gtest/gtest.h>
 
 #include "protocol/wire/big_endian.h"

@@ -1,5 +1,5 @@
-// The cases of docs/prior-art.md that take two whole replicas. See support/echo_guest.h for what
-// makes the guests differ.
+// The cases of docs/internals/prior-art.md that take two whole replicas. See support/echo_guest.h
+// for what makes the guests differ.
 #include "support/pair_fixture.h"
 
 namespace abreast::support {

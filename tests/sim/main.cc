@@ -1,4 +1,4 @@
-// abreast-sim: runs many seeds, or traces one. See docs/simulator.md.
+// abreast-sim: runs many seeds, or traces one. See docs/testing/simulator.md.
 #include <fmt/core.h>
 #include <regex.h>
 #include <unistd.h>

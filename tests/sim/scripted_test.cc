@@ -8,7 +8,7 @@
 //
 //   # Reaches: COUNT    one of its runs must add to that count of the simulator's summary
 //
-// To add one, see docs/simulator.md.
+// To add one, see docs/testing/simulator.md.
 #include <gmock/gmock.h>
 
 #include <filesystem>

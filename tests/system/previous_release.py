@@ -1,4 +1,4 @@
-"""What an earlier release has stored runs on under this one. docs/compatibility.md says how to run this."""
+"""What an earlier release has stored runs on under this one. docs/internals/compatibility.md says how to run this."""
 
 import os
 import re

@@ -1,4 +1,4 @@
-"""The authorizer's clients, and the judge of their answers. Written from docs/protocol.md."""
+"""The authorizer's clients, and the judge of their answers. Written from docs/testing/protocol.md."""
 
 import calendar
 import collections

@@ -1,4 +1,4 @@
-"""What is done to a lab, by the commands of docs/lab.md and docs/operating.md alone."""
+"""What is done to a lab, by the commands of docs/testing/lab.md and docs/operating.md alone."""
 
 import json
 import os

@@ -27,7 +27,7 @@ def _parse(arguments):
     listing = "\n".join(f"  {name:24}{each.about}" for name, each in BENCHMARKS.items())
     parser = argparse.ArgumentParser(
         prog="./run bench",
-        epilog=f"benchmarks:\n{listing}\n\nSee docs/benchmarks.md, docs/lab.md and docs/load.md for the options.",
+        epilog=f"benchmarks:\n{listing}\n\nSee docs/testing/benchmarks.md, docs/testing/lab.md and docs/testing/load.md for the options.",
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("names", nargs="*", default=["main"], metavar="NAME")

@@ -1,6 +1,6 @@
 #!/usr/bin/env node
 // A client of the authorizer whose messages are packed and unpacked by the iso_8583 package, which
-// knows nothing of this project. See docs/load.md.
+// knows nothing of this project. See docs/testing/load.md.
 'use strict';
 
 const assert = require('node:assert/strict');

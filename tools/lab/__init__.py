@@ -1,4 +1,4 @@
-"""A whole cluster on one machine, in network namespaces. docs/lab.md is the manual.
+"""A whole cluster on one machine, in network namespaces. docs/testing/lab.md is the manual.
 
 `fault` and `status` run against the clock, so the modules that they use import little.
 """

@@ -1,4 +1,4 @@
-"""The checking clients of docs/load.md as context managers, running among a lab's clients."""
+"""The checking clients of docs/testing/load.md as context managers, running among a lab's clients."""
 
 import itertools
 import json

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Downloads a file from the authorizer as a slow reader, and checks every byte (docs/load.md)."""
+"""Downloads a file from the authorizer as a slow reader, and checks every byte (docs/testing/load.md)."""
 
 import argparse
 import json

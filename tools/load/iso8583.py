@@ -1,4 +1,4 @@
-"""The authorizer's messages (docs/protocol.md), as dictionaries from field numbers to text."""
+"""The authorizer's messages (docs/testing/protocol.md), as dictionaries from field numbers to text."""
 
 import struct
 import time

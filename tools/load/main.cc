@@ -1,4 +1,4 @@
-// The load generator. docs/load.md says what it does.
+// The load generator. docs/testing/load.md says what it does.
 #include <sys/resource.h>
 
 #include <iostream>

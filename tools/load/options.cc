@@ -113,7 +113,8 @@ std::optional<Options> parse_options(int argc, const char* const* argv, uint64_t
   std::vector<std::string> sources{"0.0.0.0"};
   std::optional<uint32_t> spin_us;
 
-  CLI::App app("Puts open-loop load on an authorizer and checks every answer. See docs/load.md.");
+  CLI::App app(
+      "Puts open-loop load on an authorizer and checks every answer. See docs/testing/load.md.");
   app.add_option("--server", server, "ADDRESS[:PORT]");
   app.add_option("--source", sources, "Source addresses, with commas between")->delimiter(',');
   add_traffic_options(app, options);

@@ -1,4 +1,4 @@
-// The command line, which docs/load.md describes.
+// The command line, which docs/testing/load.md describes.
 #pragma once
 
 #include <netinet/in.h>

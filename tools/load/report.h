@@ -28,7 +28,7 @@ class Report {
   // One line on the run so far, with the longest wait since the last such line.
   std::string take_progress();
 
-  // Makes the last checks, and gives the result that docs/load.md describes.
+  // Makes the last checks, and gives the result that docs/testing/load.md describes.
   nlohmann::ordered_json finish(Time measured_from, Time measured_until);
 
  private:

@@ -1,5 +1,5 @@
 // Keeps a flaw in the code that parses strangers' frames from leading to root.
-// journal/bug-743-the-parser-of-frames-could-become-root.md
+// journal/bugs/743-the-parser-of-frames-could-become-root.md
 #pragma once
 
 #include "io/launch/user.h"

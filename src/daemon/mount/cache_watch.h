@@ -3,7 +3,7 @@
 // A touch of a private mapping is served from the page cache, and copy_file_range goes by the last
 // known size, without any event for read_hook.h. Linux drops a file's pages when it learns of a new
 // size or time. So a thread has it ask for the status of each cached file, while that is open.
-// journal/bug-671-sendfile-read-a-stale-volume.md
+// journal/bugs/671-sendfile-read-a-stale-volume.md
 #pragma once
 
 #include <atomic>

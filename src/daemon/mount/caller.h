@@ -2,7 +2,7 @@
 // out.
 //
 // It is read from /proc, which needs CAP_SYS_PTRACE. A call by io_uring shows nothing.
-// journal/bug-980-an-append-by-a-flag-overwrote-data.md
+// journal/bugs/980-an-append-by-a-flag-overwrote-data.md
 #pragma once
 
 #include <fcntl.h>

@@ -1,7 +1,7 @@
 // A process that outlives `abreast mount`, and then denies each read of a volume's open files.
 //
 // Linux would otherwise go on serving sendfile and splice from its cache, since the hook of
-// read_hook.h ends with its last descriptor. journal/bug-990-an-ended-mount-leaves-cached-pages.md
+// read_hook.h ends with its last descriptor. journal/bugs/990-an-ended-mount-leaves-cached-pages.md
 #pragma once
 
 #include "base/descriptor.h"

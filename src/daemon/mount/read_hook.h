@@ -3,7 +3,7 @@
 // sendfile and splice ask a FUSE file system nothing if the page cache will do. But every kind of
 // read first waits for fanotify's permission. Linux opens the file for each such event, which drops
 // its pages, and a thread here then asks for its status, unless the read will come anyway.
-// journal/bug-671-sendfile-read-a-stale-volume.md
+// journal/bugs/671-sendfile-read-a-stale-volume.md
 #pragma once
 
 #include <atomic>

@@ -2,7 +2,7 @@
 //
 // What is in flight is written to the image anew in each round trip, passes through the pair's
 // queues, and leaves again all at once after a failure. So the budget is gone whenever the pair has
-// a backlog, and comes back slowly. See journal/bug-760-downloads-kept-every-joiner-out.md.
+// a backlog, and comes back slowly. See journal/bugs/760-downloads-kept-every-joiner-out.md.
 #pragma once
 
 #include <algorithm>

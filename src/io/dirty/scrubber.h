@@ -5,7 +5,7 @@
 //
 // The guest runs meanwhile, so most suspects are ordinary writes, and are cleared when tracking
 // gives their pages. The rest are judged at the next cut, where guest and shadow must be equal.
-// journal/bug-168-a-write-without-a-fault-escaped-tracking.md has the costs.
+// journal/bugs/168-a-write-without-a-fault-escaped-tracking.md has the costs.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

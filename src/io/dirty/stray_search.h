@@ -1,7 +1,7 @@
 // Finds the pages that have lost their protection with no fault event, as by a debugger's write.
 //
 // Only the page tables tell which they are, and to read all the tables of every core takes long:
-// journal/bug-168-a-write-without-a-fault-escaped-tracking.md. So that is done only if a LockWatch
+// journal/bugs/168-a-write-without-a-fault-escaped-tracking.md. So that is done only if a LockWatch
 // can't say that the guest has been left alone.
 #pragma once
 

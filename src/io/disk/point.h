@@ -1,4 +1,4 @@
-// Restore points as they lie on a disk: see docs/store-format.md.
+// Restore points as they lie on a disk: see docs/internals/store-format.md.
 //
 // A point is a commit, and a second name for each segment that its lineage had then. The store
 // neither changes nor reuses what such a file has, so nothing is copied.

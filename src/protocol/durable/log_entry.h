@@ -1,6 +1,6 @@
 // One batch in the input log: what the guest was given, what it drew, and what it said.
 //
-// This is on disks, and so is the layout of a batch: see docs/store-format.md.
+// This is on disks, and so is the layout of a batch: see docs/internals/store-format.md.
 #pragma once
 
 #include "protocol/lockstep/report.h"

@@ -289,7 +289,8 @@ struct Message {
   Body body;
 };
 
-// Rises when a replica has to know whether its partner has a change: see docs/compatibility.md.
+// Rises when a replica has to know whether its partner has a change: see
+// docs/internals/compatibility.md.
 inline constexpr uint32_t kLinkVersion = 29;
 
 void send_message(LinkPort& link, const Message& message);

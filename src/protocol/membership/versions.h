@@ -1,5 +1,5 @@
-// What decides whether two releases of Abreast can run one service. docs/compatibility.md has the
-// rules for changing each format.
+// What decides whether two releases of Abreast can run one service. docs/internals/compatibility.md
+// has the rules for changing each format.
 #pragma once
 
 #include <cstdint>

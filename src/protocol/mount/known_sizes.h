@@ -2,7 +2,7 @@
 //
 // Linux keeps a size that it is told unless it has kept something else since it asked, and a write
 // may have begun before that. So a size stays in doubt until a call under the file's lock ends it.
-// journal/bug-980-an-append-by-a-flag-overwrote-data.md
+// journal/bugs/980-an-append-by-a-flag-overwrote-data.md
 #pragma once
 
 #include <cstddef>

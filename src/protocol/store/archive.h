@@ -1,4 +1,5 @@
-// A store's checkpoint as one file, which can be taken to other machines: see docs/store-format.md.
+// A store's checkpoint as one file, which can be taken to other machines: see
+// docs/internals/store-format.md.
 //
 // It is a segment like any other, and as safe. Both directions throw Unusable at what is damaged,
 // and Error if a disk fails.

@@ -1,4 +1,4 @@
-// What the frames of a store's log hold. docs/store-format.md has the layout.
+// What the frames of a store's log hold. docs/internals/store-format.md has the layout.
 #pragma once
 
 #include "protocol/checkpoint/extent.h"

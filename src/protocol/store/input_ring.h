@@ -3,7 +3,7 @@
 // The file is written whole when it is made, so a sync commits nothing of the file system's. One
 // frame is written and synced at a time, and the batches that come meanwhile share the next. A
 // frame is overwritten only once the store has synced a checkpoint that covers it.
-// docs/store-format.md has the layout.
+// docs/internals/store-format.md has the layout.
 //
 // Two threads meet here: the node's, and the one that calls step() and waits for the disk.
 #pragma once

@@ -1,4 +1,4 @@
-// A seat's promise on its disk. docs/store-format.md has the layout.
+// A seat's promise on its disk. docs/internals/store-format.md has the layout.
 #pragma once
 
 #include "protocol/store/disk.h"

@@ -1,4 +1,5 @@
-// One file of a store: a header, and then sealed frames. docs/store-format.md has the layout.
+// One file of a store: a header, and then sealed frames. docs/internals/store-format.md has the
+// layout.
 #pragma once
 
 #include <memory>

@@ -518,7 +518,7 @@ TEST_F(StoreTest, OpensASampleOfEachVersion) {
   std::fill_n(&expected.image[kPageBytes], 100, 1);
   expected.image[3 * kPageBytes + 70] = 2;
   for (uint32_t version = 1; version <= kFormatVersion; ++version) {
-    SCOPED_TRACE("Version " + std::to_string(version) + ": see docs/compatibility.md.");
+    SCOPED_TRACE("Version " + std::to_string(version) + ": see docs/internals/compatibility.md.");
     MemoryDisk disk;
     for (const auto& path : std::filesystem::directory_iterator(sample_of(version))) {
       std::ifstream file(path.path(), std::ios::binary);

@@ -9,7 +9,7 @@ from lab.layout import ROOT
 REPORT = re.compile(r"Known bug (\d+) (showed|did not show)")
 MARK = re.compile(r"(?:known_bug\(|Known-bug: )(\d+)")
 KNOWN_ISSUES = "docs/known-issues.md"
-LISTED = re.compile(r"\[(\d+)[a-z]?\]\(\.\./journal/bug-")
+LISTED = re.compile(r"\[(\d+)[a-z]?\]\(\.\./journal/bugs/")
 # These show how a mark is written.
 EXAMPLES = ("tests/support/known_bug.h", "tests/system/support/__init__.py")
 

@@ -1,4 +1,4 @@
-"""Holds src/ to the table in docs/architecture.md: its order, and which folders do no I/O."""
+"""Holds src/ to the table in docs/internals/architecture.md: its order, and which folders do no I/O."""
 
 import re
 from pathlib import Path
@@ -33,7 +33,7 @@ def _layer_of(folder, layers):
 
 def complaints():
     yield from _within_the_guest()
-    rows = dict(ROW.findall(Path(ROOT, "docs/architecture.md").read_text()))
+    rows = dict(ROW.findall(Path(ROOT, "docs/internals/architecture.md").read_text()))
     order, source = list(rows), Path(ROOT, "src")
     for layer in order:
         if not Path(source, layer).is_dir():

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from lab.layout import ROOT
 
-DOCUMENTS = ("*.md", "docs/*.md", "journal/*.md", "spec/*.md")
+DOCUMENTS = ("*.md", "docs/**/*.md", "journal/**/*.md", "spec/*.md")
 FENCED = re.compile(r"^```.*?^```", re.MULTILINE | re.DOTALL)
 LINK = re.compile(r"\]\((?!\w+:)([^)#\s]*)(?:#([^)\s]+))?\)")
 HEADING = re.compile(r"^#+ (.*)", re.MULTILINE)

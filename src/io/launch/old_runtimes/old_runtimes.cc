@@ -6,7 +6,7 @@
 namespace abreast::launch {
 
 // A change that only lets the interface grow adds the previous release's here: see
-// docs/compatibility.md.
+// docs/internals/compatibility.md.
 std::span<const Runtime> old_runtimes() {
   static const std::array kAll{runtime_of_0_1_0(), runtime_of_0_2_0()};
   return kAll;
