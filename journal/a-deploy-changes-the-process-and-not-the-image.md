@@ -56,3 +56,27 @@ The window now starts at a multiple of 16 GiB in the image, so that stored memor
 | For comparison, the kill that followed | | 1,319, 879, 893 |
 
 **So the bound of 500 ms is missed.** These runs allowed a build 1.5 s, which left a rollback too close to 2 s, so the default is now 1 s. With 200 connections a deploy takes 24 ms.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### A deploy
+
+The image stays where it is, and [only the process that maps it changes](a-deploy-changes-the-process-and-not-the-image.md). The steps are in `primary_deploy.cc` and `backup_deploy.cc`, and [`Guests`](../src/daemon/loop/guests.h) does the work.
+
+1. The primary starts the new build, which maps the live image and parks before `main()`. On its `ReleaseOffer` the backup does likewise, and [fetches](../src/daemon/loop/file_courier.h) the files that it lacks. It then passes the offer on to the spare that it feeds, and answers once that is ready too.
+2. The primary cuts a checkpoint, takes no more input, and freezes its shadow. So the backup, the spare and the disks stay at that checkpoint.
+3. [`BuildTrial`](../src/protocol/deploy/build_trial.h) ends the old server, whose runtime [writes out](../docs/internals/handover-format.md) its sockets and files. [`TrialImage`](../src/io/dirty/trial_image.h) clears all but the stored memory, and the new build runs until it is ready and has outlived some waiting requests.
+   If anything fails, the pages that were written are copied back from the shadow, and the old process resumes.
+4. Otherwise the shadow thaws, and an ordinary checkpoint follows, with the trial's output. Its `Cut` names the release, so the backup takes up its new process as it installs.
+5. The release is part of the guest's fingerprint. A spare, a joiner or a machine that loads its disk finds the release there, and [`ReleaseFollower`](../src/protocol/deploy/deploy.h) starts a guest of it. A warm copy stays warm.
+
+A signal's [`Rehearsal`](../src/protocol/deploy/rehearsal.h) is such a trial with no new build, and is always rolled back.
+
+### systemd's protocol
+
+The runtime is the server's service manager, as `sd_notify(3)` and `sd_listen_fds(3)` describe. It sets `NOTIFY_SOCKET` and `FDSTORE`, obeys `READY=1`, `FDSTORE=1`, `FDNAME`, `FDPOLL=0` and `FDSTOREREMOVE=1`, and ignores other messages.
+The store takes TCP sockets and memfds. The status names any other descriptor as refused. A build that takes over from another gets all the stored descriptors in `LISTEN_FDS`, ordered by name.
+In a deploy, a memfd's pages pass on without a copy if the server ends with them still mapped, shared and writable.
+[`abreast restart`](../docs/storage.md#starting-the-server-anew) passes on the store too. So a server that puts its state there as it starts, as [the authorizer](../docs/testing/protocol.md) does, loses only its connections to a crash or a hang.

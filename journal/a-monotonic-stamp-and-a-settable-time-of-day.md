@@ -25,3 +25,24 @@ Two well-kept machines still differ by milliseconds, and a switchover can take l
 time refuse to go on when it goes back. So a change of under 128 ms backwards holds the time still instead.
 
 **Left alone.** Clocks of processor time count real time: twins could not agree on anything truer.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### Clocks
+
+Both replicas read the same from every clock.
+
+| clock | shows |
+|---|---|
+| `CLOCK_REALTIME`, `CLOCK_TAI`, `gettimeofday`, `time`, the times of files | The time of day of the primary's machine. It steps, forward or back, when that machine's clock is set, and when a machine with another time becomes the primary. The log says so. |
+| `CLOCK_MONOTONIC`, `CLOCK_BOOTTIME`, their variants and `/proc/uptime` | 1,000 s when the service started, and real time since, outages included. They never go back. Neither counts time for which the primary's machine was suspended. |
+| clocks and timers of processor time | Real time since the service started, whether or not the server was busy. |
+
+As on Linux, a step moves the end of every wait until a time of day, leaves waits for a length of time alone, and cancels a `timerfd`
+that has `TFD_TIMER_CANCEL_ON_SET`. A change of under 128 ms is not a step: it cancels nothing, and if it is backwards, the time of day
+stands still until it has caught up. So with NTP on both machines, no failover or switchover turns the time back. A backup logs a warning if
+its clock is over 128 ms from the primary's.
+
+A library that looks up the vDSO by itself, and not through libc, gets the same times. Where Linux seals the vDSO, the loader and the auxiliary vector lead to a copy.

@@ -15,7 +15,7 @@ Seventeen probes and guards had not closed this, because two machines can't tell
 
 ## The design
 
-[The architecture](../docs/internals/architecture.md#keepers) has the swaps. The record names the loser as the standby, and nothing is released while it does. These were the choices.
+[The architecture](../docs/internals/failover.md#keepers) has the swaps. The record names the loser as the standby, and nothing is released while it does. These were the choices.
 
 **When does the standby claim?** Only the last of these was built.
 

@@ -72,3 +72,54 @@ The test of `mprotect` fails if the other cores are not stopped, or if they are 
 1. **Core 0** serves every call and all of TCP, and is the limit on the rate. The primary's main loop is close behind it.
 2. **Each core maps each page for itself,** so a card's first use on each core costs a fault more. A resync protects the image once for each core, one after another.
 3. **One core that Linux deschedules holds all the others up,** once 128 batches are open.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### Several cores
+
+With `guest.cores = N`, up to 32, the server sees N processors, and N of its threads run at the same time. [A deploy](../docs/releasing.md) changes N.
+The promises are the same as on one core, since they rest only on comparing the twins' output. [The journal](a-process-for-each-core.md) has the design, and [performance](../docs/performance.md#where-it-falls-short) the figures.
+
+**Use it for a server whose own code needs more than one core.** A thread reads, writes and reads the clock on its own core. TCP and other calls are served on a single core, where each call costs more.
+So a server that spends its time in calls gains little, and may be slower than on one core.
+
+- **It takes N + 1 of the machine's processors,** which nothing else should be using. The guest's cores poll for 3 ms before they sleep, unless `machine.spin_us` is 0 or the machine is short of processors, which is logged. A thread that Linux deschedules keeps answers waiting. Each core is a process, with 2 MiB of page tables for
+  each GiB of the image. Killing any of them is the guest's crash, and stopping any stops the guest.
+- **Threads race, and twins have different winners.** Whenever that shows in an answer, its connection waits for a checkpoint. A server with a few very busy keys has a checkpoint every `checkpoint.spacing_ms`, and under a heavy load [its twin rests](../docs/internals/checkpoints.md#a-storm-of-races).
+- **Under load, twins' threads may read the clock a moment apart.** Answers that hold the time in seconds then cost up to a checkpoint a second. Answers that hold finer times will often differ.
+- **A thread that computes for 20 ms keeps its core,** and answers no longer wait for it. It is stopped for each checkpoint, and shares its core when more threads are ready than there are cores.
+- **`mprotect` interrupts the other threads,** which obey it before it returns. So do `munmap`, `MADV_DONTNEED`, mapping addresses that were used before, and using a file that is mapped.
+- **Two things are refused, by name:** an affinity that leaves out any of the processors, and a second shared mapping of a file's bytes if either is writable.
+
+### A guest on several cores
+
+With `guest.cores` over 1, the guest forks a process for each [core](../src/guest/core/cores.h), and all map the one image. The first process, core 0, alone runs the runtime.
+
+1. When a thread leaves the runtime, the [`Dispatcher`](../src/guest/threads/dispatcher.h) lends it to a core, with [leases](../src/guest/threads/lease.h) on the sockets that it is about to use.
+   That core [serves its reads, writes, clocks and entropy](../src/guest/calls/local.h), and core 0 then does the same to the sockets. Any other use of a socket recalls its lease. Any other call, a fault or a signal brings the thread back to core 0.
+   Where [`CallSites`](../src/guest/core/call_sites.h) has learnt that the next call follows within a microsecond, the thread stays.
+2. Core 0 takes later batches whenever no call is waiting. It reports each as consumed when all the threads that it woke are waiting again, or have dealt with it and asked their epoll for more. Output says how many `batches_ahead` the guest was, so `Comparator` doesn't expect the twin's too soon.
+   A thread whose backlog has held a batch up for 20 ms of processor time, or about 50 of real time while a twin runs, gives way at its next request, and goes on in the next batch. So it passes neither for stuck nor for a runaway.
+3. No batch is taken after a cut, and threads that never wait are interrupted. Unless a twin runs, the others give way at their next request. So when the guest parks, every thread is suspended in the image, as on one core.
+4. [`TrackedImage`](../src/io/dirty/tracked_image.h) has a `WriteLog` for each core, and each core protects its own pages.
+
+| what a call touches | whose it is | where it lives |
+|---|---|---|
+| the clock, the key of entropy, the heap, the queues of threads, and what they wait for | the guest's | the image |
+| its call stack, signals, effort and choice of entropy | the thread's | [`Thread`](../src/guest/threads/thread.h), in the image |
+| descriptors, signal handlers, mappings, the working folder, `setrlimit` | the process's | [`Process`](../src/guest/core/process.h) and its `AddressSpace`, in the image |
+| `running_thread`, and so whose choice of entropy counts | core 0's | the image, since a guest of one core parks inside a call |
+| whether it is in the runtime, its notes of writes, its real timers | each core's | [`Machine`](../src/guest/core/machine.h), outside the image |
+| the rings and the real descriptors | core 0's | its `Machine` |
+
+### A storm of races
+
+Twins' threads reach a busy lock in different orders, and each answer that differs waits for a checkpoint. Beyond about 4,000 a second, [`TwinsRest`](../src/protocol/flow/twins_rest.h) lets the backup's guest rest.
+
+1. A `Cut` says so. The backup installs that checkpoint and leaves its guest parked, and the primary streams no more input.
+2. The pair then works as in periodic mode, with a period of 2 ms or more, and with no compression. The checkpoints overlap, and the backup installs each in turn. Between cuts the guest runs for four times its last pause, up to 50 ms. The pair is protected, but has only that mode's guards against a server that hangs.
+3. A later `Cut` wakes the twin: when the load has halved, for a deploy or a switchover, or after 2 s. If the storm goes on, the next rests last 16 s, and then 64. While the primary's guest is saturated or has a backlog, neither time nor load ends a rest, for up to 64 s.
+
+The twin never rests on one core, with `service.both_hear`, with the input log, with a `timing.guest_timeout_ms` below the default, or for a minute after a thread has computed for 0.2 s on end, not counting pauses at cuts. [The journal](the-twin-rests-in-a-storm.md) has the figures.

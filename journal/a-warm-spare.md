@@ -55,3 +55,21 @@ In the second run nothing had changed since the feed's last round, which had fin
 
 A copy is a process, as a replica is, so that nothing of one service's data is in another's address space, and the copy that is needed simply becomes the replica. Spares don't claim pairs to warm:
 the backup takes one feed, and that settles it. A spare that takes a place ends its other copies, since a replica's machine should have its memory and its network to itself.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### A warm spare
+
+1. While the record names a backup, `Spare::look_for_feed` dials that machine. `Backup::accepts_feed` takes one spare at a time, on a second link with [a thread](../src/io/dirty/feed_thread.h) of its own.
+2. [`FeedSender`](../src/protocol/checkpoint/feed_sender.h) offers each page of the backup's shadow by its hash, or sends it unasked while the spare lacks them all. Then, ten times a second, it sends the lines that have changed. A backup that is about to stop sends them every 4 ms.
+   The spare's `ImageReceiver` puts them in its shadow, and in its guest, which has never run.
+3. Both replicas count the messages that change their shadows, and [`ShadowLog`](../src/protocol/checkpoint/shadow_log.h) keeps the count at which each page last changed.
+   Each round of the feed ends with the count that it began at. That is the copy's *version*.
+4. When a place opens, the spare joins as any other does, but first tells the survivor its version. The resync then leaves out each page that has not changed since.
+5. A survivor that has just had a warm spare goes on tracking its guest's writes for 2 s. If the spare joins in that time, nothing walks the image, and the resync takes as long for a large guest as for a small one.
+   If the spare comes later, the second pass compares the whole image with the shadow, as usual.
+
+The copy is torn between rounds, and nothing relies on it but that resync. A version means nothing outside the *history* that began with the pair's own last resync,
+so a spare that comes back from an earlier pair is compared page by page. [The journal](a-warm-spare.md) has the alternatives.

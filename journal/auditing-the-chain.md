@@ -217,3 +217,72 @@ The four trials that are still owed a pass ran once each, with storage, on 16 co
 - P5 counts each change of primary that no fault explains. Its 7 are the 7 takeovers in the logs, which were false alarms of the fast profile.
 
 The tests of the bugs that these trials stand for ran once each, at a load of about 85. Those of 67, 69, 136 and 146 failed as expected, and so does 139's. That of 102 passed, but it has only 100 downloads, and has passed by chance before. All six stay open.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### What it checks
+
+Besides every answer:
+
+- The capture tells the machines apart by their MAC addresses, and no two may send new bytes at once.
+- The address may move only as often as the faults explain, and the machine that a fault leaves well must stay.
+- A pair that isn't steadily protected within 15 s has failed, but gets 45 s more, so that the later faults are tried.
+- An ACK may go back only on the first segments of a new sender after an outage, which [waits for a timestamp](a-timer-that-remembers.md), and must then catch up within 2 s. No machine may take back an ACK of its own.
+- SACK blocks may name only bytes that the client has sent. The service sends them in `lossy-uploads`.
+
+| wait | limit, from [stalls.py](../tools/audit/stalls.py) |
+|---|---|
+| Any request, and the load's dials, which it makes in `lasting` and `idle-outage` | 2 s. The audit's own dials fail only at 15 s. |
+| One that an outage delayed | Linux's first try after the service has had 1 s to resume: about 7.5 s from the start of an outage of 2.4 s. One try more for each later fault that can have taken one. |
+| With 1% loss | 2 s for the median request of every 100 ms. Of single stalls over 2, 4 and 8 s, only as many as chance explains. |
+
+### The usual trials
+
+[`__main__.py`](../tools/audit/__main__.py) lists them all. Some run the authorizer, and some a small server with other habits. Six run with a planted bug, which must be caught, and the audit says what caught each.
+
+| trial | does |
+|---|---|
+| `idle-outage` | Kills the primary of 12,000 mostly idle connections before an outage of 4 s, and again 4 s after it. |
+| `hearing`, `hearing-downloads`, `fast`, `cores`, `mute` | Try `--both-hear`, `--timing fast`, several cores, and a backup that clients don't hear. |
+| `warm` | Has a spare and a keeper, and each fault waits until that is warm. One fault kills the primary and then its successor, 2 s later or as soon afterwards as the pair is protected. That leaves the state on the former spare alone. |
+| `combined` | Has all of those at once. |
+| `cores-lasting`, `cores-brief`, `cores-planned`, `cores-periodic` | Give three cores the other faults, and the death and the stop of one core. |
+| `joining` | Strikes a machine while it resyncs. |
+| `power` | Cuts the power of every machine and of etcd: at random, in a failover, while alone, in a join, in a recovery, and with one replica's disk wiped, full, or put back to an older copy. The service must serve within 15 s of the power's return, and be protected within 30. Clients keep their connections. |
+| `log` | The same with [the input log](../docs/storage.md#the-input-log). |
+| `deaths` | Has a warm spare. It makes one machine sick in each of 29 ways, for up to 4 s, and then kills that machine. No machine may release a byte alone, and the death of a sound machine may stall clients for 400 ms at most. |
+| `deaths-cold`, `deaths-keeper` | The same with a cold spare, and with a keeper. For each of these the last lines give the bytes released alone, and the longest stall. |
+
+### The long trials
+
+These run only when named.
+
+| name | does |
+|---|---|
+| `power-all` | 315 power cuts, shared among seven labs: plain, 2 ms apart with slower disks, with a spare, with compactions, on three cores, with a tenth of the answers different, and in periodic mode. |
+| `syncs-all` | 312 power cuts in both modes of storage. Most follow failed syncs, or a restart that keeps the page cache, or both. |
+| `log-all` | 1,000 power cuts with the input log. |
+| `names-all` | Takes [the four gateways that find their issuer by name](../docs/names.md) through the lab's 23 single faults, at `--inject all`, and moves the issuer after each. |
+| `go-all` | Takes [Debian's etcd and NATS](../docs/guests.md#go) through the same faults, and checks that their writes are numbered with no gap or repeat. |
+
+### Beside the main load
+
+These run only when named too, and each needs 16 cores and 20 GiB. The main load's every answer is checked as well.
+
+| name | has |
+|---|---|
+| `main-lasting` | single faults |
+| `main-planned` | switchovers, SIGTERM, and faults that race with switchovers |
+| `main-outage` | everything cut between two kills |
+| `main-churn`, `main-page-hashes` | 500 MiB/s of local churn, and of shared |
+| `main-paced` | paced frames, over a link of 1.4 ms and 2000 Mbit/s |
+| `main-tight` | single faults, with 2 ms between the machines and 200,000 packets/s each. The lab's queue reorders a few frames, so a frame's IP ID shows whether its ACK is merely late |
+| `main-ailing` | that network, with either guest slow, the backup cut off from clients, or the primary deaf, for 4 s |
+| `main-lingering` | that network, with either machine cut off from clients for 12 s, so that it rejoins like that |
+| `main-hearing`, `main-fast`, `main-cores`, `main-mute`, `main-combined`, `main-joining` | the same as the usual trials of those names |
+| `main-warm` | the same as `warm`. The resync after its two kills is cold, so it gets 17 s more, which 4 GiB take on its link |
+| `main-power` | three power cuts at random, with the cards filled |
+| `main-deaths`, `main-deaths-in-memory` | 101 deaths, with storage and without. With `-cold` or `-keeper` after the name, beside that third seat |
+| `main-deaths-fast` | ten kills with `--both-hear --timing fast`, each of which may stall clients for 100 ms |

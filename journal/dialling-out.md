@@ -43,3 +43,22 @@ that its router had changed, so the third retransmission asks again.
 different dials 11,994 times, and 10,763 earlier lives were reset. nginx and HAProxy each carried over 8,000 links
 through five failovers at `--inject all` with no wrong or missing answer; nginx without a miscompare. HAProxy, which
 dials in the order in which it reads, had up to 47 checkpoints in each 2 s; its run also had 0.5% loss and a 5 ms link.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### Connections that the server opens
+
+`connect` works as in Linux, blocking or not, to the addresses in [`outbound.allow`](../docs/configuration.md). Any other gives
+`ENETUNREACH`. The peer sees the service's address, and the link has every promise that a client's connection has: it
+outlives failovers, even in its handshake, and each byte arrives once. [nginx](../examples/nginx/gateway.conf) and
+[HAProxy](../examples/haproxy/gateway.cfg) have ready configurations as gateways.
+
+- Links leave by `service.interface`. The peer, or the router towards it, must follow gratuitous ARP, as clients must.
+- To find a peer by name, see [names and UDP](../docs/names.md).
+- The guest can't dial [other programs on its machine's loopback](../docs/names.md#the-servers-own-addresses), a multicast or a broadcast. A peer that doesn't answer ARP gives `ETIMEDOUT`, not `EHOSTUNREACH`.
+- Ports run from 32768 to 65535, in turn for each destination. A link counts towards `max_connections`.
+- A port can come round while the peer is still in TIME_WAIT. [The new link's numbers start higher](dial-numbers-rise.md), so the peer takes it.
+- `outbound.allow` is each machine's own, so it can be changed one machine at a time. While the two lists differ, the primary's holds.
+- A peer's answer waits for both replicas, like a client's request, so a request through a gateway is compared twice.

@@ -48,3 +48,26 @@ their cryptography changed behind their back. Instead a provider of 80 lines is 
 **The test** sends one recorded hello from the same eight ports, again and again, through checkpoints, two failovers and a
 `--discard-state`. It collects the server's randoms and key shares, and checks on the wire that no place in a stream was sent with
 two values. With a fixed seed and no rehashing, it fails for both generators.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### TLS and entropy
+
+TLS ends in the server's own library, and its sessions survive a failover like any other memory.
+[nginx](../examples/nginx/https.conf) has a ready configuration.
+
+All that clients ever see is the output of one run of the server: the survivor's. So a key or a nonce comes twice only if
+it would on a single machine. [The journal](entropy-that-never-repeats.md) goes through the cases. The key behind
+`getrandom` is drawn afresh whenever the service starts empty, exists only in the image, and is replaced one-way every 10 s.
+
+**A state that may be stale** comes back only by [`restore-record --revive`](../docs/runbook.md#abreastrecordlost). Every connection is then
+reset, so no old session uses a nonce again, and `getrandom` gets a fresh key from the machine. The process's number changes too.
+OpenSSL takes that for a fork, and reseeds its own generator. **A generator that neither watches the process's number nor asks the
+kernel for each draw repeats itself,** as does a counter that the server uses for a nonce. If the server has either, use
+`create --discard-state` instead.
+
+OpenSSL's generator is one stream for all connections, so twins that take two handshakes in different orders need a
+checkpoint. [This configuration](../examples/nginx/openssl.cnf) has it draw from `getrandom` instead, through
+`libabreast-openssl.so`. The order then doesn't matter, and the generator has no state to repeat. That provider is not a FIPS generator.

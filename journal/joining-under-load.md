@@ -41,3 +41,18 @@ enough to share too. Now the caller does any share that a helper has not begun (
 Three more runs at `6435657` gave 2.2, 27 and 5.8 ms, so some stall in a copy remains, and is not explained.
 
 **The price** of the second pass is up to half a second more without protection.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### A resync
+
+1. `Spare::look_for_place` dials the primary, and checks that its `Welcome` is from [a twin](../src/protocol/environment/fingerprint.h). The spare becomes a `Backup`, whose status is `joining`.
+2. `ImageSender` makes [two passes](joining-under-load.md) over the whole image, while the primary goes on releasing what [a keeper](../docs/internals/failover.md#keepers) holds. Writes are tracked only from the second, which
+   sends what changed during the first. Hashes go before pages, so a replica that still has its old shadow is sent only the pages that have changed.
+   With storage the primary's shadow follows its guest all the time, so the resync is sent from the shadow.
+   On a link whose round trip is over 0.1 ms, a [`ResyncWindow`](../src/protocol/checkpoint/resync_window.h) keeps the resync from filling queues.
+3. The first cut waits until the joiner has caught up, and in a busy takeover until 0.7 s after the old primary fell silent. At that cut, `Primary::stop_releasing` sends the joiner the last changes to [the table of connections](the-table-is-copied-before-the-first-cut.md), which `Primary::copy_table_ahead` has been sending all along. From then on input and output are streamed.
+4. The joiner confirms that checkpoint, and begins to release. It gets no lease until the primary's own frames have left. As part of the install its guest checks the server's open files, and an ack tells the primary when that is over.
+5. Only now does `Primary::keep_joiner` write the joiner into the record. Until then it can't take over, and the keeper goes on.

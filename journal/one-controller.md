@@ -70,3 +70,44 @@ it is of `constexpr Duration` and `constexpr double`. The 19 were for crowding, 
   The probe went blind if losses began before two long samples were in. And one stray answer left two in flight for ever, so that a queue of 600 ms read as 60 and 540 by turns.
   With those mended it is one run in 7,000 to 20,000: see [what is left](reviewing-changed-tests.md#what-is-left).
 - We also tried giving a joiner the longest timeout until its round trip is known. Joins then succeeded through a full queue, took that queue for distance, and blamed the wrong cause within a few hundred runs. We took it out.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### Overload
+
+The primary has [one controller](one-controller.md). In each round `Primary::readings` tells `Controller::update` how long clients are being kept waiting, and where.
+As that delay grows, the controller climbs a ladder. Its numbers are in [tuning.h](../src/protocol/flow/tuning.h), but for the operator's [`[timing]`](../docs/configuration.md), whose defaults are used here.
+The guest's budget for repeats and the image's sender have numbers of their own.
+
+| step | when | `Controller::` | done by |
+|---|---|---|---|
+| 1. Space checkpoints further apart | A guest has a backlog. | `checkpoint_rest` | `Checkpointer::advance` |
+| 2. Stop a spare's feed | Packets queue for 4 ms on either network, or it has just been congested and clients still wait 120 ms. | `throttles_feed` | `FeedSender` |
+| 2. Throttle the resync | Packets queue for 8 ms on either network. If a busy service's queue stands, the resync's share grows again, for as long as clients wait under 80 ms. | `resync_throttle` | `ResyncWindow` |
+| 2. And slow the pace | Packets queue for 20 ms. For 2 s after that, frames leave no faster than the guest makes them. | `paced_queueing` | [`Pacer`](../src/protocol/flow/pacer.h), on the machine that releases. Answers and the guest's repeats wait in the [`ReleaseQueue`](../src/protocol/lockstep/release_queue.h), and merge there. |
+| 2. And stop [flooding](../docs/internals/failover.md#a-failover) | The network is `congested`, or loses what it floods. Flooding resumes after 1.5 s, doubling to 64 s if the trouble recurs at once. | `floods` | `Primary::hearing` |
+| 3. Merge input | A frame has lain unread for 10 ms. All are then read, and each joins the segment that its connection has waiting, up to 4 KiB. [The connections that have most waiting get half of the guest](a-backlog-waits-in-one-queue.md), and the oldest the rest. The queue holds 8 KiB for each connection, from 48 to 256 MiB. | | [`InputQueue`](../src/protocol/datapath/input_queue.h) |
+| 3. Hold back repeats | Clients wait 120 ms. | `has_backlog` | [`RepeatFilter`](../src/protocol/lockstep/repeat_filter.h) drops the clients'. The guests' timers wait, and then draw on a [`RepeatBudget`](../src/guest/tcp/repeat_budget.h). |
+| 4. Push back input | The backup is 160 ms or 4 MiB of output behind, or the primary's guest has 150 ms of work, or 20 in a backlog. Both times are divided by a slower backup's slowness. | `pushes_back` | `Primary::takes_input`, `Batcher::has_room` |
+| 4. And slow the guest | Through load, the copying of the image has been behind, or waiting for the disk, for 40 ms. The guest then takes turns with the copying, also for a joiner that it outruns, though a backlog of over 600 ms first gets 10 s to drain. A turn takes all the input that has waited, and a cut between turns doesn't move the guest's clock. | `pushes_back`, `takes_turns` | [`Brake`](../src/protocol/flow/brake.h) |
+| 5. The primary steps down | For 300 ms its guest has kept clients waiting, and taken twice as long as its twin. A guest that has had the processor must take four times as long, for about 1 s. In periodic mode the sign is that it got under a third of the processor time that it wanted. | `primary_must_step_down` | `Triage::examine_primary`, and then [a failover](../docs/internals/failover.md#a-failover) |
+| 5. Or the backup is dropped | Its guest takes twice as long as its twin, and is 300 ms behind. Or it stays over 80 ms behind without catching up: [the further, the sooner](one-slow-path.md), from 3 s down to 0.6. Or it has held output for 600 ms. A wait that load explains doesn't count. | `backup_must_go` | [`Primary::peer_fault`](../docs/internals/failover.md#losing-the-backup) |
+| 6. Admit a backup again | After 1 s, doubling to 4 s, and up to 4 s more during a backlog or while the network is full. | `admits_backup` | `Primary::accepts_link` |
+
+Only step 5 needs the `Cause`, and [load alone never reaches it](load-never-costs-a-copy.md). One rule tells load from failure: the thing that clients wait for has failed only if it gets less done than it used to.
+So a guest that is busy, runs, and answers clients at about its usual pace is [neither stuck nor blamed for a late answer](bugs/305-an-overload-of-several-cores-parts-the-pair.md).
+A guest counts as having the processor if its cores together get half of one, or an eighth while it keeps its pace.
+
+| clients wait for | that is load while |
+|---|---|
+| the image | the link's bytes or the copier's pages come at over 80% of their usual rate, and over an eighth of their best ([`Throughput`](../src/protocol/flow/throughput.h)), or a capture has the processor |
+| the backup's guest | it gets more done than it did while it kept up, and has not become 1.5 times slower beside its twin, [however slow it always was](a-slower-backup-sets-the-pace.md) ([`BackupSpeed`](../src/protocol/flow/backup_speed.h)). A machine that has never kept up may take up to twice as long as its twin |
+| the network | clients send a tenth more packets than usual, and over 20,000 a second |
+| the backup's sending of downloads | it gets through a tenth more bytes than usual |
+| a disk | it writes three times as much as usual and at least 16 MiB a second, or else 100 MiB a second (`OwnDisk::time_for_writes`) |
+
+A drop takes a round trip too, so the backup's lease never reaches beyond 840 ms after the oldest output was made (`longest_lease`).
+The reason that is recorded is the cause that has lasted longest. The status names the cause in its `note`, and says `congested` if it is the network.
+A lone primary has no heartbeats to time, so [`QueueProbe`](../src/protocol/health/queue_probe.h) times the gateway's answers to ARP. If many clients come by other routers, a queue counts only if [`SecondPath`](../src/protocol/health/second_path.h) finds it too.

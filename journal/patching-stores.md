@@ -11,7 +11,7 @@ It left ten things unhandled, and its copies would have been part of the image, 
 ## The design
 
 Nothing of a patch is ever in the image. One instruction becomes a jump to a trampoline, which notes the address, makes that one store by way of a second mapping, and jumps back.
-[The manual](../docs/internals/architecture.md#patched-stores) follows it through the code.
+[The manual](../docs/internals/checkpoints.md#patched-stores) follows it through the code.
 
 | what the prototype left open | what happens now |
 |---|---|

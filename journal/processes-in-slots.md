@@ -37,7 +37,7 @@ Smaller things that a second process broke, and that the trial had shown or that
 
 ## Results
 
-Each of [the servers that were tried](../docs/processes.md#servers-that-were-tried) ran once, on two crowded cores, with six connections and a few dozen requests. They show that it works, and not how fast. No image differed, and no call was refused.
+Each of [the servers that were tried](../docs/servers.md) ran once, on two crowded cores, with six connections and a few dozen requests. They show that it works, and not how fast. No image differed, and no call was refused.
 
 **Passing the baton on the same processor** took pgbench (50 clients, scale 10, `--mode solo`) from 341, 339 and 320 transactions a second to 581, 987 and 676. The runs alternated, on ten cores that compilers shared, with 0.2 to 4.2 s stolen from the whole machine in each.
 A plain futex woke the next vessel on an idle processor, with cold caches.
@@ -51,3 +51,48 @@ A plain futex woke the next vessel on an idle processor, with cold caches.
 - Not run: `./run bench postgresql-faults`; a query that computes for seconds; the input log with several processes; a store of `b5dafe61` under this host. A query that spilled about 280 MB to files did not end in a minute, with `--verify`.
 - The status's table of limits has no row for processes.
 - Priority-inheriting futexes, and `EPOLLEXCLUSIVE`, without which each connection wakes every worker.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### Servers that were tried
+
+These are Debian 12's, with its own command lines and configurations, but for paths, users and addresses. Each kept its clients' connections through a checkpoint, a kill of the primary, a join and a cut of all power, with `--verify`.
+
+| server | started by | notes |
+|---|---|---|
+| [PostgreSQL 15](../docs/postgresql.md) | `postgres` | pgbench's transactions were counted |
+| nginx 1.22, four workers | `nginx -g 'daemon on; master_process on;'` | |
+| Apache 2.4, `event` and `prefork` | `apachectl start` | |
+| HAProxy 2.6, master and worker | `haproxy -Ws` | With a small configuration of its own |
+| gunicorn 20, `gthread`; uvicorn 0.17 | their scripts, with three workers | |
+| [Redis 7.0](../docs/redis.md) | `redis-server redis.conf` | With `BGSAVE` of a few keys at each step |
+| Tomcat 10 | `tomcat-start.sh` | Without `--verify`. The JVM is refused a write to `/proc`, and carries on |
+| Static Go 1.19 | itself | One process: see [programs](../docs/programs.md) |
+
+### What works
+
+| area | supported |
+|---|---|
+| starting and ending | `fork`, `vfork`, `posix_spawn`, [`execve`](../docs/programs.md), `wait4`, `waitid`, `SIGCHLD`, zombies, orphans and `PR_SET_PDEATHSIG` |
+| signals | `kill`, `tgkill` and `sigqueue` between processes; groups and sessions; each process's own timers and `signalfd` |
+| shared memory | `MAP_SHARED`, anonymous or of `/dev/zero`; System V's `shmget`, `shmat`, `shmdt`, `IPC_STAT` and `IPC_RMID`; shared mappings of the server's own files and of volumes. Futexes, semaphores and mutexes work there, robust ones too |
+| descriptors | Inherited ones, listeners included; `SCM_RIGHTS`, `SO_PEERCRED`, `O_ASYNC` and `F_SETOWN` on Unix streams |
+| locks | `fcntl`'s and `flock`'s, between processes |
+
+### What is refused
+
+Each of these is [named as a refusal](../docs/guests.md#when-a-call-is-refused).
+
+- `clone` with other flags than those of a thread, of `fork` or of `vfork`. `MADV_DONTFORK`. Stopping a process by a signal. Another process's limits. System V's semaphores and messages.
+- Shared memory has one address in all processes. So a process can't map the same shared bytes twice, grow such a mapping, or choose its address. Two shared mappings of a file may overlap only if the first holds the second.
+- A file can still be mapped shared and writable with `MAP_FIXED`, but only by one process, which then can't fork.
+
+### What differs from Linux
+
+- A process that waits in `vfork` is killed only once its child has let it go. `PR_SET_PDEATHSIG` waits for the parent's whole process to end.
+- A child's processor time is not counted. `/proc/self/stat` and `statm` show the memory of all processes, and a parent of 1, and `/proc` has no other process of the server's.
+- Processes that wait for each other's locks get `EDEADLK` only on the server's own files and on volumes.
+- Unix sockets that are on their way only through each other are never closed.
+- A deploy keeps no mapping in place: files and the store of descriptors are copied. So are System V's segments, which outlast a deploy or a restart, at other addresses, unless that has `--drop-store`.

@@ -18,3 +18,34 @@ So the benchmarks now take `--workers N`, for N times the clients. That has run 
 **Java is the worst,** at 43% of its `solo` rate. Its threads race for one counter, so the pair checkpoints all the time. No local fix was found or tried.
 
 **nginx has no figure, because its benchmark was broken.** The bare server left its pid file in the folder that the next lab used, and since volumes came a guest may not replace a machine's file. Each mode now gets a fresh folder.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### Redis's own tests
+
+These results are from commit 994e4c0. The suite of release 7.0.15 was run, a unit at a time, against a protected pair at `--inject all`, and against the bare server:
+
+```
+./runtest --host 198.18.0.10 --port 6379 --durable --tags -needs:repl --single UNIT \
+    --skiptest "SRANDMEMBER with a dict containing long chain"
+```
+
+The server had the three `enable-*` settings on. For the units `expire`, `type/stream` and `type/stream-cgroups` the protected server also
+started with `appendonly yes`, since those units would turn it on later, and can't recover when that fails. The pair was protected after every unit.
+
+| | passed | failed |
+|---|---|---|
+| bare | 1,985 | 1 |
+| protected | 1,973 | 13 |
+
+Left out of both are what the suite skips for an external server, the tests tagged as needing a replica, which would all need a
+fork, and the one named above, which needs the server's process number.
+
+| failures | units | because |
+|---|---|---|
+| 1 | `other` | `BGSAVE` needs a fork. |
+| 7 | `other`, `type/stream`, `type/stream-cgroups` | Rewriting the append-only file needs a fork. |
+| 4 | `type/list`, `expire` | These tests check what a replica is sent, and serving one needs a fork. |
+| 1 | `introspection` | "CONFIG SET rollback on apply error" expects the server on its own machine, and fails on the bare server too. |

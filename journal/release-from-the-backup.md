@@ -70,3 +70,88 @@ The audit's capture judges who sends, and it found three places where the change
 
 The simulator found a fourth. The first batch after a switchover could overtake the new backup's lease, so a repeat that the guest's timer sent in it was lost, and the timer doubled.
 That batch now waits for the lease, which costs a switchover one more round trip.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### One machine
+
+[`Loop`](../src/daemon/loop/loop.h) hands events and the time to [`Node`](../src/protocol/roles/node.h), which is the whole protocol and reaches the world only through [`Environment`](../src/protocol/environment/environment.h).
+So [the simulator](../docs/testing/simulator.md) runs the very code that serves. A node has one role at a time, and what outlives a role is in [`Replica`](../src/protocol/roles/role.h).
+
+| role | its parts |
+|---|---|
+| [`Spare`](../src/protocol/roles/spare.h) | Has no state in memory. Reads the record, and dials a primary that has no backup. Until then it is [kept warm](../docs/internals/checkpoints.md#a-warm-spare). If no replica lives, its [`Recovery`](../src/protocol/roles/recovery.h) brings the service back [from the disk](../docs/internals/storage.md). |
+| [`Primary`](../src/protocol/roles/primary.h) | [`Batcher`](../src/protocol/datapath/batcher.h) numbers input, [`ReplicationStream`](../src/protocol/datapath/replication_stream.h) sends it on, [`Checkpointer`](../src/protocol/datapath/checkpointer.h) cuts checkpoints, [`Peer`](../src/protocol/link/peer.h) sends heartbeats, [`Controller`](../src/protocol/flow/controller.h) handles overload. |
+| [`Backup`](../src/protocol/roles/backup.h) | [`Releaser`](../src/protocol/datapath/releaser.h) compares and releases, [`Installer`](../src/protocol/datapath/installer.h) installs checkpoints. |
+| [`Standby`](../src/protocol/roles/standby.h) | Has been put out, and [keeps its guest](../docs/internals/failover.md#the-loser) until the record has a backup again. |
+| [`Keeper`](../src/protocol/roles/keeper.h) | Runs no guest. It has [a seat](../docs/internals/failover.md#seats), and holds commits when [asked to](../docs/internals/failover.md#keepers). |
+| primary and backup | [`Guest`](../src/protocol/datapath/guest.h) feeds the guest, [`Comparator`](../src/protocol/lockstep/comparator.h) has the table of connections, [`Egress`](../src/protocol/egress/egress.h) makes frames, [`ArbiterSession`](../src/protocol/seats/arbiter_session.h) reads and swaps the record. |
+
+`Primary` is in five files. `Backup` has the same but for the storage file.
+
+| file | holds |
+|---|---|
+| `primary.cc` | the data path: input, cuts, confirmations and release |
+| `primary_authority.cc` | the record, and who may release until when |
+| `primary_health.cc` | the probes of [`HealthMonitor`](../src/protocol/health/monitor.h), and what follows from them |
+| `primary_storage.cc` | checkpoints for the disks and a keeper, and the clearance of output |
+| `primary_deploy.cc` | the steps of a deploy |
+
+[`PartnerStage`](../src/protocol/roles/partner_stage.h) names how far a primary has come with its partner, and `Primary::check_stage` asserts it in each round.
+
+| threads | job |
+|---|---|
+| 1 | the main loop |
+| 1, and 3 helpers | mirrors the image. The helpers take large jobs, and small ones too once the thread is busy |
+| up to 8 | hand frames to the kernel: [as many as the load needs](the-main-loops-costs.md) |
+| up to 6 | fault memory in ahead of a resync |
+| 1 on a backup | feeds a warm spare |
+| 1 each, with storage | write the store, the input log, the store's [blanks](../docs/internals/store-format.md#compaction) and its restore points. The store's, like the senders, [spins between commits that come close together](../src/base/vigil.h) |
+| 1 for each log | writes it. Nothing waits for these |
+| the rest | mostly sleep: for etcd, the watch for [missed writes](../docs/internals/checkpoints.md#missed-writes), TLS handshakes, the admin socket, HTTP, signals, renewed files, a replaced interface, the machine's memory, the kept record, deploys and the watchdog |
+
+The link is [seven TLS connections](../src/io/link/peer_link.h), so that nothing urgent queues behind bulk: `control` for heartbeats, `stream` for input and output,
+and `bulk` and four parallel streams for the image. [messages.h](../src/protocol/link/messages.h) has all that is said on `control` and `stream`.
+
+The image is a sparse file of 16 TiB, whatever the settings, and the server's addresses map straight onto it. Everything that tracks or copies it visits only
+[the pages that exist](a-sparse-image-counted-by-its-pages.md).
+
+### A request
+
+On the primary:
+
+1. [`Intake`](../src/daemon/loop/intake.h) reads frames from the packet port, and [`Ingress`](../src/protocol/wire/ingress.h) makes whole TCP segments of them. If the backup is far away or the load is high, frames first
+   [gather](gathering-input.md) for a moment. While `Primary::takes_input` is false they stay unread, which is the backpressure.
+   A backlog, and what the port has no room for, [waits in `InputQueue`](input-outlasts-an-outage.md).
+2. `Node::on_frame` hands each segment to `Primary::on_packet`, and `Batcher` puts it in a numbered, time-stamped batch. `Primary::issue_batch` feeds that to the guest and to `ReplicationStream`,
+   whose [`InputEncoder`](../src/protocol/flow/input_codec.h) sends [each header as a difference](header-compression.md).
+
+On both machines:
+
+3. `Guest` passes the batch through the [`Rewriter`](../src/protocol/lockstep/rewriter.h), which turns the client's ACK number and SACK blocks into this guest's, and into the guest's ring.
+4. [The runtime](../src/guest/threads/scheduler.h) [gives its TCP the packets](../src/guest/tcp/input.cc) and lets the server run until it blocks. Its clock is the batch's stamp,
+   and `getrandom` is a stream keyed by the connection, so twins nearly always write the same bytes.
+5. The guest's packets come back through the rewriter as [`Report`](../src/protocol/lockstep/report.h)s, in the clients' sequence numbers. `Primary::on_guest_output` streams the primary's to the backup.
+
+On the backup:
+
+6. `Releaser` gives both guests' reports to `Comparator`. That finds the [`Connection`](../src/protocol/lockstep/connection.h), which compares the two streams by position.
+   What both produced is cut into new segments, with the lesser ACK and window, and the SACK blocks that both hold.
+7. With [storage](../docs/internals/storage.md), the segments first wait for the disks. `Egress` builds the frames, provided that the backup has [a lease](../docs/internals/failover.md#leases). They leave from the backup's own MAC address, to the neighbour that [`NextHops`](../src/protocol/egress/next_hops.h) chooses,
+   at the pace that [`Pacer`](../src/protocol/flow/pacer.h) sets.
+8. `Backup::report_progress` tells the primary how far the guest has got, at most once a millisecond. No answer waits for that.
+
+The primary's comparator follows the primary's own streams, and its [`Outflow`](../src/protocol/egress/outflow.h) discards what it releases. So either machine has the table that it would need to
+release alone. [The journal](release-from-the-backup.md) says why the backup releases.
+
+A backup that can't reach the clients sends its segments by way of the primary (`Backup::detour`), and the guests send again what was lost. Any of three probes starts such a *detour*:
+
+| probe | finds that |
+|---|---|
+| [`GatewayProbe`](../src/protocol/health/gateway_probe.h) | the gateway doesn't answer the backup's ARP |
+| [`DeliveryProbe`](../src/protocol/health/delivery_probe.h) | after the guest has sent something again, [no client hears the backup](some-client-must-hear-the-backup.md). ARP can pass where the service's frames don't |
+| [`PathProbe`](../src/protocol/health/path_probe.h) | a client answers the primary's pings, and not the backup's |
+
+If the network has no room for the detour, the backup is dropped. When a detour ends, the backup holds new output until the primary says that the last detoured frame has left.

@@ -68,3 +68,18 @@ All were made with `--both-hear`, with about twice as many runnable threads as c
 **Unexplained:** `far` had a p99 of 11 to 16 ms with hearing on a quiet machine, where an earlier commit had 2.4 without. The log takes about 5% of the backup's main thread, which polls for much of the rest.
 So one `far` lab at `2884146`, on the busy machine, had its flood turned on and off every 5 s, nine times each. p50 was 2.20 ms with it and 2.15 without. The median of the spells' p99 was 6.6 and 6.1, with ranges of 5.4 to 54 and 4.5 to 15.
 Hearing is thus unlikely to be most of that difference. What is has not been found, and the comparison in `tight` may overstate hearing's cost likewise. [Later runs](runs-on-a-host-that-was-not-always-calm.md) had 2.4 with hearing, and such tails without it when the host stole time.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### A replay
+
+With `service.both_hear`, the network floods clients' frames to both machines. [The journal](replay-from-a-flooded-address.md) says why it is done so.
+
+1. `Primary::announce` gives clients the [`SharedMac`](../src/protocol/health/shared_mac.h) while `Primary::hearing` finds that both machines hear it, and otherwise its own address.
+   An overlay's router gives bare ACKs another address, which only the primary's announcements come from, so the backup is spared those.
+2. The backup puts each segment that it hears in its [`ReplayLog`](../src/protocol/datapath/replay_log.h), but for bare ACKs. Each segment that the primary streams is struck out, by its place in its client's stream.
+   So the log holds what is on its way over the link, what the primary has left unread, and what only the backup heard.
+3. `Backup::take_over` moves the rest to `InputQueue`. The new primary takes those after its first batch and ahead of its port, as input like any other.
+   To the guest they are segments that the network delayed, so its TCP discards whatever a client has repeated meanwhile.

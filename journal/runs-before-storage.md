@@ -4,7 +4,7 @@
 
 With the replicas 2 ms apart, the main load's p99 is 2.3 to 2.8 ms, and the link carries about 400 bytes a request. Losing a machine stalled
 clients for at most 0.48 s in these runs, and usually for 31 to 50 ms with the fast profile. **A network that carries less than the load needs can cost the backup, and stalls of 5 s.**
-A failover takes [up to 0.6 s longer](../docs/internals/architecture.md#which-replica-is-sick) if the survivor has reason to doubt its own health, which these runs predate.
+A failover takes [up to 0.6 s longer](../docs/internals/failover.md#which-replica-is-sick) if the survivor has reason to doubt its own health, which these runs predate.
 
 The main load is 40,000 connections, 60,000 requests/s in an open loop, 16,777,216 cards (4 GiB), 0.1% of answers truly
 different, `--inject stack`, and TLS on the link. Every answer is checked. No run below had a wrong or missing answer, or a reset.

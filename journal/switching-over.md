@@ -90,3 +90,22 @@ another to show that the backup had been given one. Now `Demoted` counts as the 
 `Promoted` goes on the stream too, so no input overtakes it. On the same machines the command then printed 42 to 47, and once 94.
 
 A new primary can now announce the address before the old one has heard of the switchover. It still can't answer a client, since only the old one releases.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### A switchover
+
+[`Switchover`](../src/protocol/link/switchover.h) records how it goes. The steps are in `Primary::cut` and `Backup::keep_session`, and at the ends of the two `_authority.cc` files.
+
+1. The primary's heartbeats say that one is wanted. The backup's acks say once etcd has answered the backup after that.
+2. The primary stops reading frames, and cuts a last checkpoint. Both guests stay parked, and are now equal.
+3. Once that is confirmed, the primary sends `Demoted`, and falls silent. From now on it relays the frames that reach it.
+4. The backup finishes its install, releases all that it holds, and withdraws. It swaps the record for the next epoch with **both** replicas in it, in each other's places.
+5. The old backup becomes a `Primary` and sends `Promoted`, on which the old primary becomes a `Backup`, on the same link. The image's sender and receiver change
+   ends, and have nothing to copy. Both comparators have the table already.
+6. `Demoted` has given both a lease. The new primary announces the address, and takes the [`InputQueue`](../src/protocol/datapath/input_queue.h) ahead of its port.
+
+If a step fails or takes too long, each side does what it would have done anyway: it tries to win the next epoch alone.
+On SIGTERM a primary switches over, and a backup says in its acks that it wants to be dropped, which waits until the third seat can keep. It ends once two other machines have the state whole. Just after a switchover, that backup first warms the spare again, for up to 20 s, unless the feed is stopped.

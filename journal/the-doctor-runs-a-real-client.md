@@ -19,3 +19,30 @@ We tried ten of Debian's servers that the project had not run. The doctor's auth
 | yes with a warning, and no request was made | Unbound, whose UDP port only allowed peers can reach |
 
 A server that accepts nobody now shows in the status: the guest looks at its listeners' queues once a second. One that accepts and then ignores its clients does not, since to see that would take work in each read.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### Asking the doctor
+
+```
+abreast doctor -- redis-server --save ''
+abreast doctor --json --config a.toml --client 'redis-cli -h $HOST -p $PORT set a 1'
+```
+
+The doctor makes these checks. Each finding is `ok`, a `warning` or an `obstacle`, with advice, and any obstacle gives exit status 1. `--help` lists the options.
+
+1. The machine: starting a guest, tracking its writes, packet sockets, swap, memory and cores.
+2. The server: it runs as a guest, without a network, until it has accepted a connection and for a second more, with one checkpoint. That connection is silent, except that Redis is sent one `SET`.
+3. The server's background work: the guest's clock is moved two hours ahead, and the server's logs show those times.
+
+**The doctor sees only the calls that the server makes, so give it a real client.** `--client` is a shell command that must exit with status 0 within `--seconds`. The command runs as you, so be root. It has a private network that leads only to the guest,
+at `$HOST` and `$PORT`. If the server needs an issuer or a name server, the command can `ip address add` that address to `lo`, and start a stand-in there. The doctor names each address that `outbound.allow` or `outbound.name_servers` lacks.
+
+The doctor also says which [timing profile](../docs/configuration.md#the-fast-profile) fits. For `--watch` seconds, by default one, four threads wake each millisecond and note how late they are.
+With `--config` or `--etcd`, the doctor times 21 swaps that etcd must refuse, which write nothing. The advice is `fast` unless a gap, or the median swap, was over 9 ms.
+A second shows little, so watch each machine for ten minutes at its busiest. The doctor doesn't measure the link. Once the pair runs, [`longest_silence_ms`](../docs/monitoring.md) does.
+
+With `--json` the doctor prints `can_protect`; `machine` and `server`, each with `ok` and `findings` (`check`, `grade`, `text`,
+`advice`); `refused_calls` (`call`, `reason`, `in_the_way`); the `data_folders` that [should be volumes](../docs/guests.md#files); the end of `server_output`; and `timing` (`profile`, `longest_gap_ms`, and `swap_ms` or null).

@@ -46,3 +46,26 @@ A death took that long because Linux frees the 4 GiB before it tells the parent.
 
 The fast profile gives a hang 60 ms, but only in lockstep. The simulator found that in periodic mode, where no twin runs, it failed over whenever both machines were slow. And the twin must have been ahead for half of the time,
 or a long pause of the server's own would be blamed on whichever guest finished it second. The lag limit is not scaled: it is about load, and not about how quiet a machine is.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### The fast profile
+
+`timing.profile = "fast"`, or `abreast init --timing fast`, is for machines with cores of their own, on a link that loses nothing. Give every machine the same profile.
+[`abreast doctor`](../docs/guests.md#asking-the-doctor) says whether it fits, and `longest_silence_ms` in the status shows how near a running pair has come to a false alarm.
+
+| | default | fast |
+|---|---|---|
+| A silent backup is dropped after | 170 ms | 18 ms |
+| A silent primary is replaced after | 190 ms | 20 ms |
+| A primary's guest that hangs is given up after | 300 ms | 60 ms, in lockstep mode |
+| A guest that crawls, or a backup's that hangs, after about | 300 ms | 160 ms |
+| While the network has no queue, a backlog of answers leaves at | 1.5 times the load | 5 times |
+
+The first two are at least `peer_timeout_ms` and two of the link's round trips, and one swap of the record follows each. While a spare is still warming, the default profile bears a primary's stuck or slow guest for 700 ms. In either profile they are [longer](../docs/internals/failover.md#which-replica-is-sick) for 30 s after a pause,
+for a backup whose kernel still answers, and if the survivor has reason to doubt its own health. Until it is in the record, a joiner is always given 100 ms, and 1 s while it is being copied to. A joiner's first answer may take 150 ms more, so replicas that are 250 ms or more apart don't pair.
+Clients see so short a failover only with [`service.both_hear`](../docs/deployment.md): otherwise they wait about 200 ms to repeat what the old primary took with it.
+
+A machine that merely stands still for that long is taken for dead. That never costs an answer. It costs a stall, and the pair is unprotected until that machine or a spare has joined.

@@ -50,3 +50,20 @@ A real power cut within about 30 s would have lost them. Both are now synced, on
 
 A lab's machine has no cores of its own, so each thread stands for one. `SIGSTOP` stops a whole process, heartbeats and all, and the parent is told of it. A crowded host does neither.
 So a daemon holds single threads by `PTRACE_INTERRUPT`. It leaves a process alone for its first 0.3 s, in which `abreast` itself traces a new guest.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### Disks
+
+A machine's disk is the file `DIR/MACHINE.disk`: an ext4 of 128 GiB, which takes from the file system of `DIR` only what it holds.
+It may be copied or put back while the machine is off. The machine mounts it as its state folder, in place of `/var/lib/abreast`, and nothing outside the machine sees that mount.
+All its other files are the host's. Each boot begins with fresh mounts.
+
+[`abreast-disk`](../tools/lab/disk.cc) stands between the loop device and the file, so labs need FUSE and loop devices. Like a drive, it has a small cache that a power cut loses, so even a direct write
+is safe only once it is synced. Each sync also syncs the file on the host. On a quiet host an append and its sync took 0.7 to 0.8 ms, [about twice the host's own](the-labs-disks.md). If the host's file system is full, the disk fails. A machine whose disk can't be mounted boots with an empty, read-only folder.
+
+With `--disk plain`, `DIR/MACHINE.disk` is a folder on the file system of `DIR`, and a sync is the host's own. `kill` then drops nothing, and `--disk-sync`, `slow-disk` and `fail-disk` are refused.
+
+The arbiter's members keep their data in `DIR/etcd-data`, and lose none of it.

@@ -16,7 +16,7 @@ The backup's guest loses more time at each cut than the primary's, since all tha
 
 The last row is of a later build than the others, with other changes too.
 
-**How it works.** [The manual](../docs/internals/architecture.md#a-storm-of-races) has the steps. A joiner's first cut already began the stream of input, so to wake a twin is the same.
+**How it works.** [The manual](../docs/internals/checkpoints.md#a-storm-of-races) has the steps. A joiner's first cut already began the stream of input, so to wake a twin is the same.
 But a twin that rests can take over, and a joiner can't. So the backup keeps the input that follows a waking cut from its guest, until it has that checkpoint. `early_input_fed` plants the bug, and `sim_storms` rests and wakes twins through every fault.
 
 **What it costs.** A twin that rests can't show that the primary's server has hung, so the pair has only periodic mode's guards. Those take a long computation for a hang.

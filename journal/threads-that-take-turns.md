@@ -53,3 +53,69 @@ batch until it waits again. That is still the same in both twins.
   The test of lingering caught that.
 - glibc asks the kernel for the first thread's number before the runtime starts, and keeps it. Twins would differ, and
   `pthread_kill` would miss. The runtime overwrites it.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### Threads
+
+By default threads take turns on one core. Each runs until it waits, and then the one that has been ready longest does. So twins run them
+in the same order, and races have the same winners. Priorities and policies are remembered, and have no effect. An affinity must include processor 0.
+The runtime has a stack of its own for each thread, so coroutines may have tiny ones. As in Linux, a signal's handler needs about 5 KiB.
+
+| a thread that | is |
+|---|---|
+| polls, yields or reads the clock in a loop | Put off until the next batch, after a fixed number of calls. Twins agree on which call. |
+| computes or spins for 10 to 30 ms; about 100 ms if it is the only one | Preempted. Until it next waits it gets turns of 1 ms, after the others, so each answer can be that much later. Checkpoints go on, and carry its registers. Twins can't agree on where it stopped, so this usually costs a checkpoint. |
+
+A lone thread is not preempted before it first waits, so a server may take its time to start.
+
+### Long calls
+
+Once the server has first waited, a long call does 512 KiB of its work in each batch, and other threads and checkpoints go on meanwhile. In periodic mode a long call writes 8 MiB for each checkpoint.
+
+| a call is long if it | other threads |
+|---|---|
+| reads, writes or maps over 8 MiB of a file | Wait for a `read` or `write` only to write to that file, or to use a position in it |
+| is an `mmap`, `mremap`, `munmap` or `madvise` of over 64 MiB of touched memory | Go on |
+| lists a folder of over 16,384 names | Go on |
+
+Some long calls must not be seen half done, so **all other threads wait for them,** which takes seconds on a GiB: `MAP_FIXED` over a mapping, unless the new one allows no access,
+and `mprotect` or a further mapping of a file's shared, writable mapping.
+
+### Hangs
+
+A checkpoint would copy a hang over a sound twin. So the primary steps down if its server seems to have hung. If the backup can't take over, as while etcd is away, output waits until it can, or until the thread has gone on.
+
+| on the primary alone, a thread | in lockstep | in periodic mode, where no twin runs |
+|---|---|---|
+| computes, spins or stays in its handler for a fault, for about 400 ms while a checkpoint is needed | It has hung. But a thread that begins just at a checkpoint is let through, if the twin has had as many such threads in the last second. | It has hung after 0.9 s, unless it goes on touching new pages, or the server had as many such threads at the last checkpoint. The new primary then lets such threads be, until a minute has passed without a new one. |
+| waits for a mutex | It has hung. | Only a circle of threads that wait for each other's mutexes has hung. That holds in the new primary's first minute too. |
+| waits for anything else, while its twin answers a client | All output waits for 300 ms, and then the backup takes over. | The hang goes unnoticed. |
+
+In either mode, a server that nothing can wake is deadlocked: no thread waits in a poll, or for a socket or [anything else from outside](../docs/storage.md#a-crash-of-the-server), and no timer is set.
+
+Twins drift apart where no client sees it. The twin is overwritten once 48 MiB differ or 1,024 connections have opened or ended, and after each computation of over 0.2 s, which puts its timers out of step.
+That is put off while the twins' threads wait for different things, or have woken each other a different number of times, since one may have hung. Beyond 160 MiB the pair is then not `protected`.
+
+These don't count as hangs:
+
+- A computation that took the twin over 0.2 s, until the primary has taken as long again, or 10 s more, or until the twins' output differs.
+- A computation that the primary begins before its twin, for twice as long as the twin's longest has taken. If an answer differs meanwhile, it must end within 300 ms.
+- On one core in periodic mode, a helper thread that was woken from a mutex, has answered a client and now spins for its next job, as Redis's I/O threads do.
+- A missing answer, if the server answers only from an event loop and hands no work to other threads.
+- A missing answer on a connection that is backed up: the primary's TCP has bytes left to send there, or the send buffer is over two thirds full, and the server has polled it or had a write cut short.
+- A missing answer, if the twins seem to race. The signs are that the backup has left a client waiting too; that it did so in the last five minutes, and the twins now differ in other ways as well;
+  or that it did so in the last five minutes, and has taken over twice for a missing answer without five quiet minutes since.
+
+### Signals
+
+Masks are each thread's own. `kill`, `pthread_kill` and `sigqueue` work within the server, and so do `sigwait`, `sigsuspend`,
+`signalfd`, `sigaltstack`, `SA_RESTART` and `EINTR`. `alarm`, `setitimer` and `timer_create` follow the agreed clock. A handler runs
+when its thread next returns from a call, or has its turn back. It can catch a fault, and then jump away or repair it.
+
+**A signal from outside never reaches the server,** since only one twin would get it, **and never ends a guest,** since the
+sender may signal the other machine's guest too. The signal is dropped, and `abreast` logs its name and sender. That includes `SIGTERM`, `SIGHUP`,
+`SIGSEGV` and the `SIGQUIT` of `jstack`. To have a server reload, use [`abreast signal`](../docs/operating.md#reloading).
+Only `SIGKILL` and `SIGSTOP` can't be dropped. They count as the guest's crash and its hang.

@@ -88,3 +88,20 @@ Bug 142 stays. The study had ended it by taking etcd out of a takeover. Here etc
 
 - The simulator has no fault that puts a machine back with its memory, and no record without seats. `RevertedMachineTest` does the first with real `Node`s.
 - Two wiped seats beside one that has only its disk or its tail need `--revive`, though that may have everything.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### Seats
+
+Nothing rests on etcd's memory. The record names three *seats*: the two replicas, and a spare or a keeper. [`Seats`](../src/protocol/seats/seats.h) lasts through all roles, and exchanges a [`Word`](../src/protocol/seats/word.h) with each other machine.
+
+1. An epoch takes the synced promises of two seats, and a seat promises each epoch once. Only then is the record written.
+2. A seat [votes](../src/protocol/seats/voting.h) only for a state that is as late as all that it holds, or knows to have been cleared: its *floor*. Two seats hold each cleared commit, so the winner has all that clients were told.
+3. A seat can't tell whether its disk has been put back. So after a start it takes no part until it has heard both others. If it has heard only the record's holders, it may vote, unless etcd has gone back, or is far ahead of their disks: [the journal](a-cold-start-without-the-third-seat.md) has the limit.
+4. The primary [changes one seat](../src/protocol/seats/seating.h) at a time. The newcomer takes it, and the floor, once two of the three earlier seats have synced that record.
+5. A replica of a pair may have been put back with its memory a moment ago, so [its partner has a say](a-vote-waits-for-the-partner.md) if that is heard. A primary that is well goes first, once it has checked a digest of all that its backup may have released.
+
+So all records of a service are in one order. `ArbiterSession` takes up any that is later than its own, and with a second seat's word writes its own over one that is earlier, or missing.
+Only an operator can break that order, so the record names [the last fork](an-operators-word-is-for-one-state.md). A replica whose state is beyond that keeps it, and stays silent.

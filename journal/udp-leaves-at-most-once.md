@@ -59,3 +59,39 @@ So Java's trial failed twice. Its payments may take two TLS handshakes, in a JVM
 ## A wrong guess
 
 We thought that PgBouncer follows a name after `dns_max_ttl`. It asks only when it opens a link, so the example sets `server_lifetime`.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### UDP
+
+A datagram is output. It leaves, from the service's address, when both replicas have made it or a checkpoint covers it. With [storage](../docs/storage.md) it also waits for the disks.
+A datagram that differs between the twins is a miscompare, and later datagrams wait behind it. Twins may send the same ones in different orders.
+
+**Each datagram leaves or arrives at most once.** Datagrams that are under way when a replica fails or joins are lost. With `service.both_hear`, so are those that arrive during a switchover, and the two machines' copies of a datagram must come within 5 s of each other. When a backup dies, so is every datagram from its death until it is put out. So send money over TCP.
+
+| matter | behaviour |
+|---|---|
+| who is heard | Only peers in `outbound.allow`, from an allowed port. So a guest is no UDP server for clients at large. A closed port draws no ICMP. |
+| other destinations | `connect` succeeds, since it sends nothing. Sending gives `ENETUNREACH`, and is [named as refused](../docs/guests.md#when-a-call-is-refused). There is no multicast, broadcast or IPv6. |
+| size | Up to 65,495 bytes, 12 fewer than in Linux. Fragments work both ways. |
+| rate | All sockets share about 60 MB/s, and each datagram counts 256 bytes more. After a burst of 2 MB, a send waits or gives `EAGAIN`. |
+| errors | ICMP errors reach a socket that is connected or has `IP_RECVERR`, but `MSG_ERRQUEUE` finds none. |
+| options | `SO_RCVBUF`, the timeouts, `SO_REUSEADDR`, `SO_REUSEPORT` and `IPV6_V6ONLY` act. Of sockets that share a port, the last gets everything. [Some others](../src/guest/network/udp_options.cc) can be set and read back. Control messages and `MSG_MORE` are refused. |
+| unread datagrams | They borrow from [`receive_buffers`](../docs/guests.md#limits). |
+| [a deploy](../docs/releasing.md) | No UDP socket passes to the next build. No datagram comes or goes until that build is ready, so the server must listen before it waits for a name. |
+
+libc's `syslog()` writes to `/dev/log`, which is another program's socket and so is refused. Have the server log by UDP, or to a file in `guest.logs`.
+
+### The server's own addresses
+
+On every machine, `getifaddrs`, netlink and the `SIOCGIF` ioctls show the same two interfaces. Netlink lists no routes.
+
+| interface | addresses |
+|---|---|
+| `lo` | 127.0.0.1/8 and ::1 |
+| `eth0` | the service's, as a /32 |
+
+The server can dial those addresses, and send UDP to them, whatever `outbound.allow` says. **They lead only to the server itself,** never to another program on the machine. A port that the server hasn't opened gives `ECONNREFUSED`, and is named as refused.
+A connection from the server to itself is made at once, holds 64 KiB each way, and counts towards the [limits](../docs/guests.md#limits) of Unix sockets.

@@ -27,3 +27,31 @@ and AVX-512 is saved in the compact form, which is the same for both makers.
 **Not done.** `XGETBV` can't be trapped, so `CPUID` claims a save area of 16 KiB, more than any machine writes. A resolver
 that one library exports and only another calls is not noticed. Unlike processors were tested by hiding features on one
 machine: all of the rented ones turned out alike, so no image has yet gone from Intel to AMD.
+
+## In detail
+
+These are the details that the manual leaves out, as they stood at `242f9f5a`.
+
+### Twins
+
+Two guests are paired only if they have the same program and libraries, service address, `service.mss`
+and address layout. Otherwise the newcomer stops, and names what differs, down to the library. The layout can
+differ between versions of Linux. A machine whose files have been updated [starts its guest from copies of the old ones](../docs/operating.md#the-servers-program-and-libraries).
+For that, `abreast` follows the loader with `ptrace` until the libraries are mapped. Where `ptrace` fails, as under `strace -f` or with `kernel.yama.ptrace_scope = 3`, `abreast` starts no guest, and says why: it could give no second machine the files.
+
+The machines' processors need not be alike. Libraries choose their routines once, and the choice is part of the image, so a
+machine can join if it has every feature that the running guest was shown.
+
+- **A service starts `portable`:** it is shown only what Intel has had since Broadwell and AMD since Zen, so AVX2 and AES
+  but not AVX-512. `guest.processor = "native"` shows more. A server built for one processor computes rightly either way, but only `native` keeps out a backup that couldn't run it.
+  `guest.hidden_features` shows less.
+- **A machine with more features is masked as it joins.** `CPUID` is trapped, and answered from the image.
+- **A machine that lacks one is refused,** and prints the `hidden_features` that would let it in. A running guest can't
+  unlearn a feature, so that setting takes a new start of the service.
+
+Trapping needs `cpuid_fault` in `/proc/cpuinfo`. Without that flag, and for a program or library whose routines the loader
+chooses (`target_clones`), only glibc and OpenSSL can be masked. Then all of the machine's features count as shown, but for
+`hidden_features`, which are your word that nothing else uses them. [features.h](../src/guest/features.h) has the names.
+
+The guest is not dumpable, so `abreast` needs `CAP_SYS_PTRACE` to follow its loader and track its writes, as well as `CAP_SETUID` and `CAP_SETGID`
+to start it. Until the runtime has started, the guest has `CAP_KILL`, only because Linux then keeps its user's other processes out of it. The program and the runtime must be readable by the guest's user, though their folders need not be.

@@ -4,7 +4,7 @@
 
 **Cause.** Putting the other replica out can't be undone, yet it needed no evidence. A replica was barred from it only once it had been *proved* sick, and each such proof took longer than the verdict on the other: here 250 ms against 100. Bugs 2 to 5, 8 and 40 have the same cause.
 
-**Fix.** The burden of proof is reversed, in one class for both roles: [`Triage`](../../docs/internals/architecture.md#which-replica-is-sick). A replica acts at once only if its vital signs are no worse than its partner's last. Here the sign is an answer from the gateway that arrived after the partner fell silent. A primary now probes without a lease too, and reads those answers from behind the input that it is pushing back.
+**Fix.** The burden of proof is reversed, in one class for both roles: [`Triage`](../../docs/internals/failover.md#which-replica-is-sick). A replica acts at once only if its vital signs are no worse than its partner's last. Here the sign is an answer from the gateway that arrived after the partner fell silent. A primary now probes without a lease too, and reads those answers from behind the input that it is pushing back.
 
 Any other replica waits, and a partner that is well wins the record meanwhile. The waits are graded, so that a replica which has missed one probe still beats one that is cut off. They have deadlines, because the partner may be dead. The one exception is a replica whose guest stands still: going alone would get no client an answer, so it waits for the guest.
 

@@ -17,12 +17,12 @@ INPUT_OR_OUTPUT = re.compile(
 
 
 def _within_the_guest():
-    order = GUEST_ROW.findall(Path(ROOT, "docs/guests.md").read_text())
+    order = GUEST_ROW.findall(Path(ROOT, "docs/internals/architecture.md").read_text())
     guest = Path(ROOT, "src/guest")
     for path in sorted(guest.glob("*/**/*.*")):
         above = order[: order.index(path.relative_to(guest).parts[0]) + 1]
         for used in sorted(set(GUESTS.findall(path.read_text())) - set(above)):
-            yield f"{path.relative_to(ROOT)} uses {used}, which is not above it in docs/guests.md."
+            yield f"{path.relative_to(ROOT)} uses {used}, which is not above it in the table."
 
 
 def _layer_of(folder, layers):
