@@ -52,7 +52,7 @@ class Archives(FaultTest):
         return lab
 
     def end_replicas(self, lab):
-        lab.output_of("a", "stop", "--yes")
+        lab.stop_service()
 
     def test_save_names_the_processors_features_that_not_every_machine_has(self):
         lab, _ = self.start_counter(set=["guest.processor=native"])
@@ -251,7 +251,7 @@ class Archives(FaultTest):
         wait_steady(lab)
         lab.fault("fail-disk b")
         self.assertEqual(ask(client, "next(numbers)"), 1)
-        self.assertIn("saved on a. The disk of b lacks", lab.output_of("a", "stop", "--yes"))
+        self.assertIn("saved on a. The disk of b lacks", lab.stop_service())
         lab.fault("heal")
         self.assert_refused(self.abreast(lab, "b", "save"), "has lost checkpoints")
         self.save(lab, "a")

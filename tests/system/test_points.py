@@ -105,7 +105,7 @@ class Rewinds(PointsTest):
         point = self.wait_for_point(lab, "a", "deploy")
         self.assertEqual(ask(self.connect(lab, 30), "'ledger' in globals()"), False)
         lab.wait_protected(30)
-        lab.output_of("a", "stop", "--yes")
+        lab.stop_service()
         self.assertIn("`abreast run` on a serves it", lab.output_of("a", "rewind", "--to", point, "--yes"))
         lab.restart(30)
         self.assertEqual(self.ledger(lab), [1])
@@ -132,7 +132,7 @@ class Rewinds(PointsTest):
         lab, client = self.start(set=["storage.points_mib=1"])
         moment = self.pay(client, 1)
         self.pay(client, 2)
-        lab.output_of("a", "stop", "--yes")
+        lab.stop_service()
         lab.output_of("a", "rewind", "--to", moment, "--yes")
         with State.edit(lab.layout) as state:
             power.restart(state, ["b", "k"])  # and a is gone for good

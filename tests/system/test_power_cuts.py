@@ -229,7 +229,7 @@ class Stopping(PowerCutTest):
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)
         for _ in range(2):
-            self.assert_succeeds(lab.abreast("a", "stop", "--yes"))
+            lab.stop_service()
         for words in ("snapshot arbiter", "wipe arbiter", "restart"):
             lab.fault(words)
         wait_steady(lab, PROTECTED_WITHIN_S)
@@ -253,14 +253,14 @@ class Stopping(PowerCutTest):
 
     def test_it_says_so_if_an_order_to_restart_stands(self):
         lab, count = self.start_counter()
-        self.assertIn("It carries on", lab.output_of("a", "stop", "--yes"))
+        self.assertIn("It carries on", lab.stop_service())
         self.assertIn("the order stands", lab.abreast("a", "restart", "--yes", "--timeout", "1").stderr)
-        self.assertIn("An order to restart stands", lab.output_of("a", "stop", "--yes"))
+        self.assertIn("An order to restart stands", lab.stop_service())
 
     def test_a_machine_that_was_renamed_meanwhile_is_asked_to_take_its_name_back(self):
         lab, count = self.start_counter()
         self.assertEqual(count(), 1)
-        lab.output_of("a", "stop", "--yes")
+        lab.stop_service()
         change_settings(lab, "b", "machine", name="renamed")
         lab.fault("restart")
         lab.wait_for("the advice", lambda _: "If renamed is b under a new name" in lab.log("a"), 20)

@@ -119,6 +119,16 @@ class Lab:
         words = [RUN, "lab", "abreast", self.layout.folder, on, "deploy", *options, "--", *map(str, command)]
         return subprocess.run(words, capture_output=True, text=True, input=typed)
 
+    def stop_service(self, machine: str = "a") -> str:
+        """Runs `abreast stop`, and returns its output once every machine is off, so that `restart` boots each.
+
+        The command itself returns when they no longer answer, which is a moment sooner.
+        """
+        state = self.state()
+        said: str = self.output_of(machine, "stop", "--yes")
+        processes.wait_until_gone([state.nodes[name].process for name in state.hosts])
+        return said
+
     def stop(self, machine):
         """Ends a machine's processes but leaves its network up, for use with `run_on`."""
         processes.exterminate([], [self.layout.namespace_path(machine)])
