@@ -41,3 +41,18 @@ Both other runs were of bug 612's case with Redis, and gave no verdict. Before i
 
 **Fresh seeds** with crashing requests, half of them with kills from outside. At `4a79938` two of about 25,000 failed, both by [bug 941](bugs/941-a-silent-culprit-never-heard-of-its-reset.md). With its fix, all of 10,000 passed. None reset an innocent connection or discarded a state. That is short of the 100,000 that were meant to run.
 Four scripts of earlier failures pass at `4a79938` with their own seeds, so those were not traced.
+
+## The rules in 0.3.0
+
+1. The server runs for at least 0.1 s with no input.
+2. All input that followed the last checkpoint is given again, in up to 64 turns, each with a checkpoint after it. That includes handshakes, bare ACKs and datagrams.
+3. If the server dies in a turn, the service comes back once more, and splits that turn into up to 32.
+4. If the server crashes in a turn that has one sender, and then lives without that, the sender's connection is reset, or its datagrams are dropped. The log names it, and `crashing_connections_total` counts the resets. For 2 minutes either replica repeats the reset after any failure.
+
+So one request costs two returns, or a few more in a crowd. A backup that has not run the request, as in periodic mode, takes over and carries the search on.
+A dial of the server's own is refused if its handshake crashes the server. An answer to a datagram that the server asks for again is a new input, and costs two more returns.
+The machine that crashed keeps what clients send meanwhile, for up to 2 minutes. If another machine brings the service back, those clients wait for their own TCP to repeat it.
+SIGKILL may come from an operator, or from Linux when a request has used up the memory, so it takes three of those in one sender's turn.
+A request that at once leaves every thread waiting for another, with no timer set, counts as a crash. So does one that leaves several threads waiting for each other's mutexes.
+A wait for a signal, for a file's lock or for `inotify` is no deadlock. In a server that has a handler for one of `abreast signal`'s signals, only a deadlock of mutexes counts.
+After its third crash within an hour, a client's address can open no connection for a minute. Each further crash doubles that, up to 32 minutes. That hits every client behind the address, but none of their open connections. Both replicas know the count, so it ends early only if both processes do.

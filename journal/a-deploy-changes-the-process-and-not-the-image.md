@@ -80,3 +80,19 @@ The runtime is the server's service manager, as `sd_notify(3)` and `sd_listen_fd
 The store takes TCP sockets and memfds. The status names any other descriptor as refused. A build that takes over from another gets all the stored descriptors in `LISTEN_FDS`, ordered by name.
 In a deploy, a memfd's pages pass on without a copy if the server ends with them still mapped, shared and writable.
 [`abreast restart`](../docs/storage.md#starting-the-server-anew) passes on the store too. So a server that puts its state there as it starts, as [the authorizer](../docs/testing/protocol.md) does, loses only its connections to a crash or a hang.
+
+## The rules in 0.3.0
+
+The command also asks if systemd's store has refused a descriptor, or if the new build opens a port of its own, since that build may be ignoring the store.
+
+The default is 1 s, and falls to as little as 0.5 if so many clients are waiting that the two could come to over 2 s. That takes about 7,000 connections with a request, or fewer with a low `service.max_frames_per_s`.
+A build is ready when it sends `READY=1` or begins to listen. It must then outlive up to 64 requests that are waiting on open connections, and gets a quarter of `--timeout`, at most 1 s, to finish any loading. No packet leaves meanwhile, so **a server that can't end, or start, without an answer from a peer runs out of time**, and is rolled back. Turn such draining off.
+
+A deploy needs a second machine to take the new build: a backup that is in step, or else the keeper. With neither, it needs `abreast serve-alone`. The server's own files stay where they are, and so do up to 64 large mappings of them that are shared and writable. One that the new build leaves alone shows as its memory, and is copied to its file, while clients wait, only if the server would otherwise be refused memory. Any other mapping that the new build makes is a copy, and clients wait for those that it makes before it is ready. A fleet's services can't be deployed.
+
+| if | then |
+|---|---|
+| The new build is missing, exits or is not ready in time, or the old one doesn't end | It is rolled back. |
+| The backup or its spare cannot load the new build, or a lone primary's keeper cannot store it | It is refused before any client waits. Mend that machine, or stop it. |
+| The backup fails | It is rolled back, unless the new build was ready already. |
+| The primary fails, the old build crashes as it ends, or all lose power | The service recovers as usual, with nothing lost, and has either build. See `release` in `abreast status --json`. |

@@ -79,7 +79,7 @@ These are the details that the manual leaves out, as they stood at `242f9f5a`.
 
 ### Several cores
 
-With `guest.cores = N`, up to 32, the server sees N processors, and N of its threads run at the same time. [A deploy](../docs/releasing.md) changes N.
+With `guest.cores = N`, up to 32, the server sees N processors, and N of its threads run at the same time. [A deploy](../docs/operating.md#deploying-a-new-build) changes N.
 The promises are the same as on one core, since they rest only on comparing the twins' output. [The journal](a-process-for-each-core.md) has the design, and [performance](../docs/performance.md#where-it-falls-short) the figures.
 
 **Use it for a server whose own code needs more than one core.** A thread reads, writes and reads the clock on its own core. TCP and other calls are served on a single core, where each call costs more.

@@ -18,3 +18,13 @@ A hung pair and a crashed one are the same case, since ending a replica whose di
 They touch neither a disk nor the host's memory. A stream that is cut short ends the new guest before the server has started. The limits on files are lifted meanwhile, since stores through a mapping may have taken the last guest beyond them.
 
 **Not done.** The simulator gives no such order, so the restart is checked only with real processes. Space that was allocated and never written comes back as a hole.
+
+## The rules in 0.3.0
+
+**With storage,** give the command on any machine. The replicas end their guests, a machine whose disk counts loads the last checkpoint, and a new guest is given its files. That takes a few seconds, plus the time to load the checkpoint.
+The command waits until the server listens, for up to `--timeout` seconds, by default 120. It then withdraws an order that a living primary has not obeyed. The disks keep the old state until they have a checkpoint of the new one, so after a failure meanwhile the old one comes back: give the command again.
+It needs etcd, and is refused while a replica has no storage. If the new server can't be loaded, or ends before it is saved, the old one comes back and the command fails. It is saved once it listens or dials, or else after 20 s in which etcd answered.
+
+**Without storage,** a server that has served anybody leaves its guest behind when it exits or crashes. If the twin's server is sound, the service goes on from that. Otherwise the pair goes on protecting the files and the store, and the status is not `serving`, and says why. Clients wait, and volumes still work.
+Give the command on the primary, once it has a backup, and in a fleet with `--service`. In `solo` mode it needs free memory for a copy of the image instead. It is a deploy that doesn't ask the old server to end, and `abreast history` lists it as one. So the new server must be ready within `--timeout` without hearing from any peer, and nothing changes if it fails.
+The files are lost if both guests get `SIGKILL`, or if the crash is inside the runtime, as after a wild write to its memory.

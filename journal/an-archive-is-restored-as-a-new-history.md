@@ -48,3 +48,9 @@ Outside testing noted that without `cpuid_fault` an archive needs every feature 
 | Have `init` hide all that is not portable. | Without the trap that is only a promise. A JVM would use AVX-512 all the same, and a backup that lacks it would be let in, and crash. |
 | Patch each `CPUID` in the loaded code, as the input log does `RDRAND`. | The true fix, and not built. It changes the code of every guest on such machines, and still needs the fallback for code that comes later. |
 | **`save` names the features beyond the portable ones.** | Chosen for now. The operator learns it at the first backup, and not at the first restore. |
+
+## The rules in 0.3.0
+
+`save` reads this machine's store, at up to 200 MiB a second, and needs no replica. So it also works after `abreast stop`. Write the archive to another disk than the store's: what a compaction removes meanwhile
+keeps its room until `save` has ended. The store's disk must be one that counts, and have the last answer. A living replica can show that, and so can what the replicas left in etcd at `abreast stop`.
+After a power cut it takes both other seats, so start the service first. `--even-if-stale` saves whatever the disk has, and needs no etcd. That is the way back from a disk that may not serve by itself.

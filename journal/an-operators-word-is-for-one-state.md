@@ -35,3 +35,11 @@ Votes put all epochs in one order, so a later record has all that an earlier one
 - After `serve-alone` at a copy of etcd, both sides answer until they hear each other. One then stops, and keeps its state. The command's question says so.
 - The record has only the last fork. A machine that is given two operators' words while it is cut off can hide the first, if it has seated another in between ([bug 1311](bugs/1311-a-revival-at-a-forked-etcd-leaves-two-primaries.md)).
 - The Spin models have no operator, and none of these rules.
+
+## `serve-alone` in 0.3.0
+
+A seat that has restarted has no vote until it has heard the replicas, since it can't tell whether its disk is old.
+If you can't, `abreast serve-alone` on the machine that is left lets it answer until a second is back. Those answers are lost if it is destroyed meanwhile. It needs etcd, and a state on that machine.
+Only etcd tells the other two of that. If it is emptied or put back before they have heard this machine, they go on without those answers. So keep them stopped while you restore etcd.
+The machine that answered alone then stays silent and keeps its state, and its status says how to let it join. If it has begun a later epoch than theirs, it serves, and they keep their state and stay silent instead.
+If that machine is restarted before a second is back, nothing can show that its disk has every answer. It then serves only after `abreast restore-record --revive`, which resets the connections.

@@ -29,3 +29,39 @@ what matters of them is that places do get filled, which depends on timing.
 retransmissions lost. A replica's MAC address was a hash of its name, seeded with the service's address. For names of three
 letters XXH3 only XORs the seed in, so the last letter and the last octet cancelled: 20,000 combinations gave 12,008
 addresses. One pair could never have shown it. The two are now hashed as one text.
+
+## The rules in 0.3.0
+
+In a fleet, `abreast run` is a small *agent*. It runs the same replica as a lone pair's, as its child, for the service
+that the machine works for. The agent's rules have no I/O.
+
+1. A primary is left alone. Its agent posts an **offer** in the vacancy registry, a folder in etcd that is empty while all is well.
+2. Spares read the registry five times a second. After `grace_ms`, or at once if it has a warm copy, each free one tries to write a **claim** beside the
+   oldest offer, by compare-and-swap. One wins. A spare passes over offers from its own host.
+3. The winner starts a replica for that service, and allows it to dial in that epoch alone. It joins as any backup does.
+4. Once it is in the pair's record, the offer and the claim are removed.
+
+| if | then |
+|---|---|
+| the replica that was dropped is still there | It is the standby, joins without a claim, and is sent only what has changed. If its files have been changed, it ends once the keeper has the whole state, and a new process joins. |
+| its place has been filled meanwhile | Its process ends, with all that it held, and the machine is a spare. |
+| the claimant dies or stalls | It stops renewing its claim, which is taken over after `claim_timeout_ms`. |
+| it can't be the primary's twin, or doesn't get to join in twice that time | It removes its claim and leaves the place to others, for 1 to 8 s before each new try. Its note says why. |
+| its replica ends in mid-join, as for a file that the machine lacks | The same. But such a try keeps the spare from the pairs that it has copies of, so while it has any, the wait goes on doubling, to 256 s. Restart it once it is mended. |
+| there are more places than spares | The oldest are filled first. The rest serve alone until a machine comes. |
+| etcd is down | No place is filled. Protected pairs carry on, and a lone primary pauses. |
+
+Claims only share out the work. A primary takes one joiner at a time, refuses one from its own host, and enrols it by
+a swap of the pair's record. A replica that has any state ignores its agent's order to leave. So a timeout that is
+wrong, or a registry that is wiped, costs only time.
+
+- A copy takes twice the pair's `image_bytes`, and 128 MiB. It is begun only if that leaves a tenth of the machine free, and fits `warm_mib`. If less than a twentieth is free, the largest copy is ended.
+- When the spare claims a place, that pair's copy becomes its replica. Once that is joining, **all its other copies are ended,** and those pairs are cold until another spare has taken them.
+  At a place where it has failed before, they stay until it is the backup, as long as a fifth of the machine is free.
+  Until it is joining, it leaves a place for which it is cold, or at which it has failed, for one that it is warm for.
+- It keeps no copy of a pair that has a replica on its own host, nor of two whose different overlays would need one interface. It may still fill their places, cold. Each try at such a place ends the copies whose overlay is in its way.
+- Of two pairs that share a host, it leaves one to any other spare that could take it, and that pair is cold while its copy moves. If there is no such spare it keeps both, but can fill only one place. So run as many spares as any host has replicas.
+- A copy is begun anew when the service's file or the machine's is changed, and ended when the service's is removed.
+
+- A replica whose agent dies leaves as on SIGTERM. So a lone primary serves on, and the next agent adopts it. If only the agent stalls, the replica
+  serves on, but offers no place. systemd restarts such an agent where that loses nothing.

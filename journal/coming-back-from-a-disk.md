@@ -23,3 +23,14 @@ A random name for each store was planned, to tell an empty or foreign disk from 
 **The clock** comes back later by the outage, as the time of day measures it, and by at least 3 s. Clients drop a segment whose timestamp is older than the last, and a keepalive may have left a second after the last checkpoint.
 
 **Wrong at first.** Any answer that showed the old record was taken for a refusal of the claim, though it might be to a read that had overtaken it. The simulator found that in about 1 seed of 2,000.
+
+## The rules in 0.3.0
+
+Start etcd and the machines, in any order. A machine whose disk counts loads it, and serves in a new epoch. The others read their own disks meanwhile, so little has to cross when they join. A spare whose disk didn't count waits 2 s, so that the other disk's machine becomes the backup.
+
+**An old disk can serve only if nothing shows that it is old.** Two things do: what the other seats hold, and the last commit that each knows to have been cleared, which the third seat syncs five times a second.
+A state serves only if it has all of that, and a second seat votes for it.
+
+**After a power cut the service waits for both machines that held its last answers,** since either may have a later state. If etcd has been wiped or put back, it waits for the third seat too. The note names the one that is silent. It is enough that `abreast` runs there, even on a disk that is empty or dead.
+A machine whose disk gives errors says so within 2 s, and one whose disk hangs within 20 s. After a crash of the server, which the machines have outlived, that too takes 2 s.
+A machine makes way for another if it can't load what it has, write its promise, or reach etcd.

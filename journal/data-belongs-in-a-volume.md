@@ -21,7 +21,7 @@ Code that is loaded late, and the C library's own files, are left out by a list.
 
 ## Changing the lists
 
-Both lists are now part of the service's [release](../docs/releasing.md), as its command is. So a machine whose file has others joins all the same, and says so, and a deploy or `restart --as-configured` takes the new ones.
+Both lists are now part of the service's [release](../docs/operating.md#deploying-a-new-build), as its command is. So a machine whose file has others joins all the same, and says so, and a deploy or `restart --as-configured` takes the new ones.
 The first idea was to keep them as settings that twins may differ in, like `outbound.allow`. But a volume is state: two guests that differ in it can't be given each other's image.
 
 | the change | the files |

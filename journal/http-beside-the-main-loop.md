@@ -32,3 +32,9 @@ time with it, for the same reason. The whole cost at the main load was not measu
 counted. Its client's next packet would draw a reset, though. So the page gives all resets sent in the first 5 s, and how many
 inherited connections have since sent new data. What the server can't see is a client waiting for its own retransmission: in one
 run the gap was 135 ms and the longest wait 213 ms. So that figure is called the time without a primary, not the stall.
+
+## The rules in 0.3.0
+
+The checks give 503 otherwise, with the reason. All are up to 0.25 s old: a thread asks the main loop four times a second,
+and clients get its latest answer. So no client, however slow or hostile, can delay the loop. Clients share 128 connections,
+5 s for each request, and about a fifth of one core for answers. In a flood the address that has called least goes first, and turning the others away may take up to a core.

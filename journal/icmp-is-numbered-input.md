@@ -16,3 +16,12 @@ rises again, which RFC 1191 allows.
 lwIP keeps segments as it first cut them. So the comparator cuts retransmissions too, and the congestion window is never less than the first segment, which would otherwise never leave after a timeout.
 
 Fragments are put together before the input is numbered, so a backup never sees one, and a failover loses only what TCP sends again. They wait 2 s and not Linux's 30, because a retransmission has a new IP ID and can't complete the old packet.
+
+## The rules in 0.3.0
+
+ICMP's "fragmentation needed" lowers a connection's segment size at once, if it quotes a byte that is in flight. The size never rises again,
+lasts through failovers, and is found afresh for each connection. Below an MTU of 552, packets are left for the router to fragment.
+
+The MTU of a machine's own interface may be changed while the service runs. That machine then cuts its segments to fit, and tells new connections. Below the MTU with which the service started, that costs up to twice the packets.
+
+Fragments are put together if they all come within 2 s. At most 4 MiB of them wait, the oldest go first, and an overlap voids the packet.

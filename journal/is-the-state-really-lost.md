@@ -18,3 +18,12 @@ A frozen replica gives no sign, so the question says so.
 
 `wait --protected` on a spare has the same trouble the other way round. A record with a backup is not enough: it must
 still be the same, and have been written again, after a survivor would have changed it.
+
+## The rules in 0.3.0
+
+The command refuses if this machine holds the state, if a replica is still writing to the record, if anything answers ARP for the
+service's address, or if any machine says that it holds a state. Otherwise it asks for the service's name, unless given `--yes`.
+
+It questions every machine that a member of etcd, this machine's disk or another such machine knows of, at its link's address, and names those that are silent.
+That includes the machines of every other record, in case the address is served under another name. At an etcd without any record it first waits for live replicas to show themselves: a second with the defaults, and two in a fleet.
+Plain `create` looks in the same way, and asks for the name only if it finds a trace of an earlier service. Plain `create` also refuses if this machine has a store, or any machine remembers that disks had the service's state.

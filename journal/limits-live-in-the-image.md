@@ -105,3 +105,13 @@ These differ from Linux:
 - `MADV_WIPEONFORK` gives `EINVAL`, as on an old kernel.
 - `sysinfo` gives `memory_mib` as both the total and the free memory. `/proc/self/stat` and `statm` give all that is mapped and accessible
   as resident, up to `memory_mib`. Twins could not agree on the true figures.
+
+## The rules in 0.3.0
+
+| when | the limit is |
+|---|---|
+| the service starts empty | What the file of the machine that starts it says. |
+| a backup joins | The primary's. The files need not agree. |
+| a machine becomes the primary | Unchanged, unless that machine's file had a higher one when its `abreast` started. |
+
+So no failover lowers a limit. `--set` can, down to what is in use. `abreast limits` says where the file differs from the running pair.

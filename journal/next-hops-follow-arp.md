@@ -27,3 +27,26 @@ Rarer seeds stalled for 2 s because one repeat brought a unicast probe, the next
 
 The packet filter had dropped gratuitous ARP, so that a fleet's announcements would not wake every replica. Now a service marks its announcements, in the frame's
 padding, once they are a second old, and only those are dropped.
+
+## The rules in 0.3.0
+
+Give the clients' router as `service.gateway`. For a VRRP pair, give the virtual address. No kernel has the service's address, so the
+machine's own routes are not used. Each packet goes to the first of these that applies, at the MAC address that ARP last gave for it:
+
+1. The longest match in `service.routes`.
+2. The client itself, if it has shown by ARP that it is a neighbour.
+3. The gateway, if its MAC address is a virtual one of VRRP, CARP, HSRP or GLBP.
+4. The router that the connection's packets came from.
+
+Gratuitous ARP takes effect at once. An entry in use is probed again after 30 s, or after 1 s if packets come from another address, or as soon as TCP has to repeat a segment.
+Without a route, a repeated segment also goes to the gateway, and to any virtual router that has announced itself.
+
+An idle client is sent nothing that could end its connection, so a NAT may forget it, as long as that NAT learns it again from the client's next packet.
+A frame whose tags only give a priority (VLAN 0) counts as untagged.
+
+Each of the link's connections has a keepalive every second, so no firewall takes it for idle. If one is cut while the others work, the pair makes a new link within about 7 s.
+
+So a rule on the machine keeps nobody from the service: filter on the router, or in the server. `abreast` itself drops the sources that Linux always does:
+127.0.0.0/8, 0.0.0.0/8, multicast and broadcast addresses, and the service's own. To the server, the two machines' own addresses are those of any other hosts.
+
+The primary answers a ping of the service's address while it has a lease, up to 1,000 times a second, unless the ping comes in fragments.

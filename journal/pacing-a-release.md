@@ -65,3 +65,10 @@ That was not tested, so it is not recommended.
 **What went wrong.** The first three runs did not end with `ok`, through our script. In one the clients dialled before the service was up.
 In two it ended the replicas during the closing checks: these gave the first three figures "as it is", and those of `tbf`. The other three
 runs passed every check. No run had a wrong answer or a reset.
+
+## The rules in 0.3.0
+
+After a stall thousands of answers are ready at once, and a network that carries the load with ease would drop most of such a burst. So frames are paced, with no setting:
+they leave at most half as fast again as the server made them over the last second, or 100,000 a second if that is more. The fast profile allows five times as fast. Once packets queue for 20 ms, on the link or on the way to the gateway,
+frames leave more slowly than the server makes them. The answers that wait are merged by connection, so the load needs fewer packets. A machine whose `spin_us` is 0, as it is under 8 cores,
+paces a light load only if `service.max_frames_per_s` is set.

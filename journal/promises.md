@@ -244,7 +244,7 @@ carry on. A healthy pair needs no arbiter, unless `when_arbiter_lost = "pause"`,
 - Clients give up in the end. How long a pause they bear is their own setting.
 - Two seats put back a record that etcd has lost, and no client notices. A restarted seat helps with that only once it has heard both others. So if etcd has gone back while a machine is silent, a cold start takes `abreast restore-record --without-silent`,
   and a living replica beside a restarted keeper waits for that machine. One seat alone takes `--revive` and a confirmation: the state gets fresh entropy, and its connections are reset ([tests](../tests/system/test_revival.py)).
-- An old state can serve only if one of its successor's two holders goes back in time, and the other can't be asked. [The README](../README.md#limits) says when.
+- An old state can serve only if one of its successor's two holders goes back in time, and the other can't be asked. [The README](../README.md#how-data-can-be-lost) says when.
 
 **Held by** [captures with everything cut, and of an old primary that wakes](../tests/system/test_faults_silence.py);
 [wipes and rollbacks](../tests/system/test_arbiter.py); [members that go astray, and operators' commands](../tests/system/test_old_states.py); the simulator, with `sim_catches_missing_fence`, `_both_release` and `_alone_before_lease_ends`; the model's
@@ -406,7 +406,7 @@ Speed is no promise. It is [measured](../docs/performance.md), and no test holds
 22. **Load alone never costs a copy.** If the server or its clients outrun what the pair can protect, they are slowed, and the status says why.
     A link or a machine that has become slower is a failure, and P3 holds for it.
 23. **Each path has one owner.** A file is the machine's, and the server only reads it. Or it is [the service's](../docs/guests.md#files), and the server and all other programs see the same one.
-24. **Change needs no outage.** [The server](../docs/releasing.md) and [Abreast itself](../docs/upgrading.md) are replaced while clients stay connected, provided that the server hands its sockets over. Whatever crosses the link, reaches a disk or outlives a deploy [has a version](../docs/internals/compatibility.md).
+24. **Change needs no outage.** [The server](../docs/operating.md#deploying-a-new-build) and [Abreast itself](../docs/upgrading.md) are replaced while clients stay connected, provided that the server hands its sockets over. Whatever crosses the link, reaches a disk or outlives a deploy [has a version](../docs/internals/compatibility.md).
 25. **Only an operator lets one machine answer alone,** by `abreast serve-alone`, and only until a second machine is back.
 26. **A copy ends only on proof:** its guest is dead, its successor or its own disk has the state, or an operator has said so. A timeout, or a search that found nothing, is no proof.
     [A guard](../docs/internals/checkpoints.md) that is in doubt takes over or holds output, and never overwrites the twin.

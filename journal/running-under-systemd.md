@@ -47,3 +47,28 @@ guest's runtime has never been tested with. The man page and the completions are
 
 The package's test passed on a developer's machine and failed in a fresh root, which had a compiler but not the `build-essential`
 that `dpkg-buildpackage` asks for.
+
+## The rules in 0.3.0
+
+That sends SIGTERM, and `abreast run` ends only once the service can do without it. In a fleet the agent passes it on.
+
+| the machine is | then |
+|---|---|
+| a spare, or in `solo` mode | It ends at once. |
+| the backup | It has the primary drop it, and then ends. That needs etcd. Clients wait while a warm spare joins, and with `when_alone = "pause"` until any backup has. With that setting and no storage, it also stays while any spare is joining, and waits 1.5 s for one to begin. |
+| the primary of a protected pair | It switches over, and then leaves as a backup does. If there was a warm spare, it first warms that again, for at most 20 s, unless the network is full. |
+| a lone primary | **It serves on,** says why in its log and status, and switches over when a backup has joined. No other machine has its state. |
+
+Either replica of a pair first waits for a new sign that the other can serve, which takes about 0.1 s, and at most 1.5 s or twice `timing.guest_timeout_ms`. If the other is found sick meanwhile, the replica that was to leave stays.
+
+SIGINT, and so Ctrl-C, means the same as SIGTERM. Every other signal that can be
+caught, such as a log rotation's SIGHUP, is logged and ignored, by `abreast` and by its guest.
+
+A replica that is not root, and has `NoNewPrivileges`, confines itself before it reads a frame. It leaves `CAP_SYS_ADMIN` and `CAP_PERFMON` to a child, `abreast-faults`. It can then become no user but the guest's, and trace no process but its own guests.
+That last limit needs Landlock, and the log says if the kernel lacks it. The replica can still read any file, signal any process and change the machine's network.
+
+The service counts as started once its guest runs, which is before it is protected. If etcd is silent or refuses it, it keeps trying, and its log and its status say why. systemd restarts it whenever it ends, except after `abreast stop`.
+The unit has no watchdog, so no pause is too long. A replica whose main loop has been stuck for a minute ends by itself, but only if it is a spare, or the record shows that the
+service has gone on without it. In a fleet an agent that has been stuck for 70 s is restarted too, but not on a
+primary, nor on a backup that doubts its primary, since the replica would leave with it. There `systemctl status` says that it is stuck:
+switch over if the pair is protected.

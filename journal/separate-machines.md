@@ -49,3 +49,24 @@ All three machines and etcd lost power under load, and with it their unsynced wr
 - A joiner whose host takes half of its cores crawls for minutes, and the primary slows its guest for it, while a sound machine waits to join. Replace such a machine.
 - A second fault during such a join, of the machine that kept the commits, stalled clients for 17 s.
 - That joiner's store filled a disk of 23 GiB.
+
+## What the main load uses
+
+For 40,000 connections, 60,000 requests/s and a guest of 4 GiB. The cores and the network were measured without storage, in a lab and on separate machines.
+With storage every answer waits for a checkpoint, which takes more of both.
+
+| | used | give it |
+|---|---|---|
+| cores, on each machine and spare | primary 2.1 and backup 3.5, and more for a tunnelled network | 8, that no other tenant shares |
+| memory | 9 GiB: the guest twice, and 1 GiB with the system | that, for the largest that the guest may grow |
+| a local disk, for storage | up to 3.25 times the guest, and 300 MiB | 20 GiB, on a device of its own that syncs in well under 1 ms, and takes three times what the server changes |
+| the link | 380 bytes a request, or 180 Mbit/s, nearly all towards the backup | 1 Gbit/s, to leave room for a resync |
+| packets a second, in and out | primary 126,000 and backup 78,000. A lone primary 172,000 | half as many again as a lone primary: after a takeover, all clients repeat at once |
+| the round trip between replicas | 1 to 2 ms. Without storage, each answer waits for half of it, and up to 1 ms more | as little as separate racks or zones allow |
+| each member of etcd | under half a core, for ten pairs | 2 cores, and a disk that syncs in a few ms |
+
+`abreast` reserves 32 TiB of addresses, and its guest 16, of which only the pages in use take memory. So leave `vm.overcommit_memory` at 0
+or 1, and set no limit on addresses (`ulimit -v`, `LimitAS`). The doctor checks that.
+
+Bandwidth and packets grow in step with requests. **Packets ran out first.** A network that is near its limit queues
+heartbeats too. Timeouts grow with the round trip, so that costs no change of epoch, and the status says `congested`.

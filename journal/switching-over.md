@@ -109,3 +109,10 @@ These are the details that the manual leaves out, as they stood at `242f9f5a`.
 
 If a step fails or takes too long, each side does what it would have done anyway: it tries to win the next epoch alone.
 On SIGTERM a primary switches over, and a backup says in its acks that it wants to be dropped, which waits until the third seat can keep. It ends once two other machines have the state whole. Just after a switchover, that backup first warms the spare again, for up to 20 s, unless the feed is stopped.
+
+## The rules in 0.3.0
+
+`abreast switchover` makes the backup the primary, and the primary its backup. Either could take over at any step (though for
+those milliseconds the status does not say `protected`), no TCP segment is lost, and the guest is not copied. The command refuses unless the pair is protected, or its obstacle is `backup_on_trial`, `primary_without_arbiter`, `disk_struck`, `replica_without_storage`, `seat_without_storage`, `certificate_expired` or, with `--yes`, `unlike_settings`. It gives up after 2 s, having disturbed nobody, if the
+backup is not hearing from etcd, or from a gateway that the primary hears, or if etcd has lost the record. `--json` gives `epoch`, `primary`, `backup`,
+`protected` and `stall_ms`, which runs from the last input that the old primary took until this machine is at work in its new role.

@@ -69,3 +69,16 @@ for a backup whose kernel still answers, and if the survivor has reason to doubt
 Clients see so short a failover only with [`service.both_hear`](../docs/deployment.md): otherwise they wait about 200 ms to repeat what the old primary took with it.
 
 A machine that merely stands still for that long is taken for dead. That never costs an answer. It costs a stall, and the pair is unprotected until that machine or a spare has joined.
+
+## Hearing on both machines in 0.3.0
+
+The primary does that by announcing a *shared MAC address*, from which no frame ever comes. So the network never learns where that is, and floods what clients send.
+
+Answers are never flooded. If clients use TLS, all that is heard is encrypted. A spare's kernel discards the frames, and a backup keeps each only until the primary has passed it on, or for 2 s and up to 32 MiB in all.
+
+**It costs packets.** At the main load the backup handles 189,000 a second on a flat network and 140,000 on an overlay, in place of 80,000. The router sends a copy of each request to every machine.
+On a network that is nearly full, that costs latency. So `abreast init` turns it on unasked only with both `--router` and `--timing fast`,
+where only your own machines hear, and the short timeouts would gain little without it. `--no-both-hear` overrules that.
+
+**It is checked, and never relied on.** The primary announces the shared address only while it has a backup, and both have just heard the gateway's answer to a probe for that address.
+Otherwise, and while the network is congested or loses many of those answers, it announces its own, and the pair is as safe as without the setting. The backup also compares how much it hears with how much the primary passes on.

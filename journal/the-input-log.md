@@ -80,3 +80,27 @@ The bound needs chance that is the same in each try. The first version replaced 
 Twins agree on those bits, and no later replay does. So RDTSC now faults wherever it is, and unread code needs a setting. That server then came back from 12 of 12 cuts with the setting, and as many without it. The thousand have not been repeated.
 [What is left under the default](bugs/346-a-replay-reads-another-time-in-the-kernels-page.md#the-other-unseen-inputs) is code that hides RDRAND inside another instruction, or that asks which processor it is on by an untrapped `CPUID`.
 That can leave the service down, with a note. It gives no wrong answer unasked.
+
+## The rules in 0.3.0
+
+| answers wait for a checkpoint | |
+|---|---|
+| always | with the runtime of an earlier release, with several cores, in periodic mode, with `inject = "all"`, and once the server has *unread code* or has read the kernel's `vvar` page |
+| meanwhile | while a replica is alone, one disk doesn't count, a deploy is under way, or over 1 answer in 100 differs |
+| once | after a change of `outbound.allow` or the MTU, and after the server has used one of the machine's files, sent a datagram, been preempted or signalled, asked for memory near its limit, or made a call that works through many MiB |
+
+**`RDRAND`, `RDSEED`, `RDPID`, `RDTSC` and `RDTSCP` are logged.** Each then costs a fault, of some microseconds. Beyond 255 in one batch, answers wait for a checkpoint.
+To see the first three, Abreast reads the code that the server starts with. On a machine without `cpuid_fault` it finds each `CPUID` so too, and answers that from the image. Code is *unread* if it comes later, by `dlopen`, `execve` or a JIT, if it has those instructions' bytes and no tables for unwinding, or if it has `LSL`. Where Linux has sealed the `vvar` page, all code counts as unread.
+
+A replay goes by the `outbound.allow`, the MTU and the injection of its checkpoint, so those may change while the service is down. It may run a hundred times slower than the server did.
+
+**A replay that differs is never served unasked.** It is undone and tried again without end. After eight tries the other disk gets its turn too, and the note in `abreast status` says so.
+`abreast restore-record --revive` then serves one replay as it comes out, with every connection reset: each request of the last moments has been done, but perhaps with another outcome than its client was told. If the server crashes in that replay, the next stops short of the fatal batch, and the log says so.
+
+**The risk that is left** is such an outage. It takes something unseen that changes an answer: code that jumps into the middle of an instruction to reach `RDRAND`, or that learns its processor's number by `LSL` in code without tables for unwinding.
+
+`storage.log_unread_code = true` uses the log in spite of unread code. All answers then wait for a checkpoint after each one that differs. If `RDRAND` in that code changes answers, a replay matches only by chance.
+If chance is all that is unseen, at most one power cut in 2,700 needs over 1,000 tries. But the primary's disk alone may then not be enough.
+
+`abreast save` waits for the next checkpoint. If the service was stopped before that checkpoint, `save` refuses until the service has been started again.
+To go back to `checkpoint`, change one machine at a time while the service runs.

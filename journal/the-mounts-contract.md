@@ -57,7 +57,7 @@ These are the details that the manual leaves out, as they stood at `242f9f5a`.
 | a lost machine | A machine that is dead, paused or cut off loses its locks within a second, which for a replica counts from when it is put out. All files that its programs had open in the service's volumes then give `EIO`. A machine without locks keeps its open files for 30 s. |
 | an outage | Calls wait for 5 s, and then give `EIO`, as do the files that were open. A call that changes something may then have been applied, or not. Until the service is back, further calls fail after 1 s. |
 | a stuck mount | Neither the server nor another machine waits for a stuck mount, except for the locks that it holds. |
-| a fresh start | After `create --discard-state`, a revival, [`abreast restart`](../docs/storage.md#starting-the-server-anew) or [a deploy](../docs/releasing.md), open files give `EIO`, and a working folder below the volume's own gives `ESTALE`. |
+| a fresh start | After `create --discard-state`, a revival, [`abreast restart`](../docs/storage.md#starting-the-server-anew) or [a deploy](../docs/operating.md#deploying-a-new-build), open files give `EIO`, and a working folder below the volume's own gives `ESTALE`. |
 | card data | It crosses the network in TLS, to the replicas' link ports, with the link's certificates. No client can reach the file server. |
 
 ### Where it differs from a local disk

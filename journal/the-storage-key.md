@@ -23,3 +23,10 @@ The unit has no `LoadCredentialEncrypted=` of its own, since a machine without t
 It has been tried only with `systemd-creds` and a key in a file in the TPM's place.
 
 **A disk is called nearly full by what the store may come to take.** Both replicas store the same, so equal disks fill in the same minute, and the second is no protection. The limit `disk` therefore counts the store's bound as used from the start, beside all else on that file system.
+
+## How long card data stays
+
+**Whoever has the key and a disk can read past requests.** A request's bytes stay in the server's memory, and in its connection's buffers, until something overwrites them.
+On an idle connection that may be never. Any checkpoint taken meanwhile has them, and stays in the store until the next compaction has ended, and in restore points for a day more.
+A compaction begins when the store has grown to one and a half images and 32 MiB, so it is frequent under load, and may never come on an idle service.
+The files that a compaction gives up may be overwritten only much later, if ever, and a machine that is switched off keeps its store. So there is no bound in time: only destroying every copy of the key makes the old requests unreadable.

@@ -47,3 +47,10 @@ Nothing that three runs can show. These are `./run bench main --mode solo --seco
 ## Left out
 
 With the input log, the backup doesn't say how far its own log is synced, so `disks` has only the primary's. `Saved` needs one more field for that, and so the link a new version.
+
+## What the figures leave out
+
+- The primary times all this, so a wait for the backup includes the link's way back. Clients don't wait for that.
+- A request is timed from the last batch of input before its answer. If the server answers later, by a timer or after a call of its own, that time is left out.
+- So are a full network, which is `congested`, and answers that wait behind a differing one on their connection.
+- With `storage.mode = "log"`, `disks` has only the primary's disk.

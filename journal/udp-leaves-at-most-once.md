@@ -80,7 +80,7 @@ A datagram that differs between the twins is a miscompare, and later datagrams w
 | errors | ICMP errors reach a socket that is connected or has `IP_RECVERR`, but `MSG_ERRQUEUE` finds none. |
 | options | `SO_RCVBUF`, the timeouts, `SO_REUSEADDR`, `SO_REUSEPORT` and `IPV6_V6ONLY` act. Of sockets that share a port, the last gets everything. [Some others](../src/guest/network/udp_options.cc) can be set and read back. Control messages and `MSG_MORE` are refused. |
 | unread datagrams | They borrow from [`receive_buffers`](../docs/guests.md#limits). |
-| [a deploy](../docs/releasing.md) | No UDP socket passes to the next build. No datagram comes or goes until that build is ready, so the server must listen before it waits for a name. |
+| [a deploy](../docs/operating.md#deploying-a-new-build) | No UDP socket passes to the next build. No datagram comes or goes until that build is ready, so the server must listen before it waits for a name. |
 
 libc's `syslog()` writes to `/dev/log`, which is another program's socket and so is refused. Have the server log by UDP, or to a file in `guest.logs`.
 

@@ -19,3 +19,5 @@ The script `long_mild_surge`, with storage, dropped a backup that is 30% slower 
 **Up to the bound.** That proof covers only what outlasts the bound, but the failover came after 0.5 s. A held guest that has a processor, and no twin that runs, now gets 750 ms at its cut, so about 0.9 s in all.
 It can't have more: requests die with a primary that is put out, clients repeat them at 1.4 s and then only at 3, and a failed call to etcd and the takeover need 0.4 s. A real spin is found 450 ms later for it.
 The tests are `PeriodicRequestThatComputes` in [triage_test.cc](../../src/protocol/roles/triage_test.cc).
+
+The test of what is still open is in [tests/system/test_heavy_writing.py](../../tests/system/test_heavy_writing.py).

@@ -110,3 +110,5 @@ The model's rollback is 50 to 200 ms shorter than the main load's, and its drain
 **The arithmetic was wrong, and the bound of 2 s is still missed.** In four runs of `./run bench deploy` on `2f9cb119`, on a calm host, the longest waits were 2,184, 2,272, 2,514 and 2,544 ms. Nothing was reset, lost or released alone.
 In the last, the hung build's trial did end after 613 ms, but clients were held for 1,342. A build that exits at once held them for 1,177, where an earlier build had taken 592. So the rollback itself takes about 0.7 s there, which the model of a tenth of the load did not show. Which fix slowed it is not traced.
 The shorter trial stays, since it takes 0.4 s off the time for which a hung build holds clients. No run compared it with the whole second on the same code.
+
+The test of what is still open is in [tests/guest/succession_test.cc](../../tests/guest/succession_test.cc).

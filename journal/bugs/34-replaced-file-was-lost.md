@@ -58,3 +58,5 @@ and no backup can join. A thread that hangs on the primary alone, other than by 
 `ADescriptorSeesEachRewritingAtOnce`, and `LargeFiles` in `tests/system/test_files.py`. For the last window, the tests of `Paired` and `PairedAndFull`, `MissingAnswer.NorIfThePrimaryIsInALongCall`, and the simulator's `guest_knows_of_no_backup`.
 
 Found by: outside testing.
+
+The test of what is still open is in [tests/guest/files_test.cc](../../tests/guest/files_test.cc).

@@ -30,3 +30,5 @@ threads, as `mprotect` does.
 on bare Linux. The further gaps are **open**, and `SoDoesOneInTheLastOfThousandsOfGaps` is expected to fail.
 
 Found by: outside testing.
+
+The test of what is still open is in [tests/guest/files_test.cc](../../tests/guest/files_test.cc).

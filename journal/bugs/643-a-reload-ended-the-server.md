@@ -26,3 +26,14 @@ To return while the signal is still on trial would put it in the primary's memor
 
 **Tests.** `test_a_signal_that_would_soon_end_the_server_is_refused` and those that follow it, in [test_signal.py](../../tests/system/test_signal.py). `test_one_that_an_idle_server_heeds_only_at_its_next_request_is_refused` is expected to fail.
 The old runtime's is in [previous_release.py](../../tests/system/previous_release.py), which needs that release's build.
+
+## The rehearsal in 0.3.0
+
+The primary first rehearses the signal for two minutes of the server's clock, which it hurries, and then rolls the server back. After the first second a made-up client at 192.0.2.1 connects and hangs up, and the server gets copies of up to 64 requests that are waiting.
+No answer leaves. Clients wait for that, which takes at most 1 s, and for the rollback. The server may log that client, and log its reload and those requests twice.
+A signal is refused if it ends the server there, as SIGHUP does a JVM, leaves it without a listener, or makes it turn that client away without a word. A reload that begins to bar strangers, or leaves a port closed for over a second, may therefore need `--unrehearsed`, as does one after which a thread computes for a whole second.
+If a second rehearsal, without the signal and of at most 0.5 s, comes to the same harm as soon, the signal is not blamed. A server that still has the runtime of 0.1.0 is rehearsed for one second only, and its end there costs a failover.
+A rehearsal needs a backup in step, or storage. `--unrehearsed` does without it.
+
+Both guests get the signal at one place in their input, and the command returns once a checkpoint has carried it to the backup and the disks. If the command fails half way, it prints an id.
+Repeat it on the primary with that `--id`, and the server gets the signal exactly once. A script may choose the id itself, and each signal has ids of its own. The service remembers the last 64, also through a deploy or a restart.

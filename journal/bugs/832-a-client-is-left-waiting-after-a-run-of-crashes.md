@@ -13,3 +13,5 @@ In a lab, a tester saw bystanders wait for up to 47 s after crashes in a row.
 **What is left** is [bug 84](84-a-lost-request-waits-for-its-clients-timer.md): if another machine brings the service back, it lacks those packets. A joiner could relay them, but a relayed packet doesn't say how long it has waited, and its timestamp would [lengthen its client's timer](../a-timer-that-remembers.md). The design, which is untried: `Relay` gets the time that its packet has waited, and a backup relays whatever came before it joined, if it had been expecting the service's return.
 
 **Tests.** `test_a_request_that_comes_while_the_server_is_down_need_not_be_repeated` in [test_crashes.py](../../tests/system/test_crashes.py), and `ClientsFinishSoonAfterARunOfCrashes` in [scripted_test.cc](../../tests/sim/scripted_test.cc).
+
+The test of what is still open is in [tests/system/test_backoff.py](../../tests/system/test_backoff.py).

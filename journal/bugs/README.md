@@ -1,7 +1,7 @@
 # The bugs
 
 Each entry says how the bug showed, what caused it, how it was fixed, which test shows it and who found it. Outside testing found 1 to 84, at `6b8b72c`.
-Those that are open are also in [the README's known issues](../../docs/known-issues.md). [The list of promises](../promises.md) says which each one broke.
+Those that are open are also in [the known issues](../../docs/known-issues.md). [The list of promises](../promises.md) says which each one broke.
 
 | bug | what went wrong | now |
 |---|---|---|
