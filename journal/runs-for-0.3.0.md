@@ -50,7 +50,7 @@ The first row's host was busy, and that row has no calm run of a minute. Of a ty
 Without work for each request, more cores raise no rate. This is `curve-cores --storage none --cards 1048576 --connections 10000`, on a busy host: 9 s were stolen from its last lab.
 A 0 means that the first step, 100,000 requests/s, already had a p99 over 10: 27 on four cores, and 21 on eight.
 
-![The highest rate at a p99 of 10 ms: 200,000 requests/s on one and two cores, and under 100,000 on four and eight](../docs/images/rate-by-cores.svg)
+![The highest rate at a p99 of 10 ms: 200,000 requests/s on one and two cores, and under 100,000 on four and eight](images/rate-by-cores.svg)
 
 ## Churn, overload and crowded hosts
 
