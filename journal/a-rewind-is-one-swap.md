@@ -1,5 +1,7 @@
 # A rewind is one swap
 
+[A later entry](an-ended-history-stays-in-the-store.md) replaces the exemption of an ended history's point.
+
 ## The problem
 
 [A restore point](a-restore-point-is-a-second-name.md) is an older state than clients know, so it comes back [as an archive does](an-archive-is-restored-as-a-new-history.md): as a new lineage, by one swap of the record.

@@ -77,6 +77,18 @@ void say_what_is_given_up(const config::Config& config, const PastState& state) 
                    "sure of a way back, run `abreast save` first.");
 }
 
+// A keeper gives up its copy of the old history before it has the new.
+void warn_of_lone_disk(const config::Config& config, const replica::Record& record) {
+  if (std::ranges::any_of(record.disks, [&](const replica::Disk& disk) {
+        return disk.machine != config.machine.name;
+      })) {
+    return;
+  }
+  fmt::print(stderr,
+             "No other replica's disk has the service, so until it answers again only this machine "
+             "does.\n");
+}
+
 // One that has just won the record may not know that yet.
 std::optional<std::string> living_replica(const daemon::Census& census,
                                           const std::optional<replica::Record>& record) {
@@ -185,6 +197,7 @@ void rewind(const config::Config& config, const Options& options) {
   twin_for(config, service, keep_files(service, {}));
   demand_room_for_copy(config, state);
   say_what_is_given_up(config, state);
+  warn_of_lone_disk(config, record);
   name_the_silent(daemon::take_census(config));
   if (!options.confirmed) demand_service_name(config);
 

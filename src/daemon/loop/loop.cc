@@ -96,7 +96,10 @@ void Loop::run() {
     environment_.deliver_seat_messages(ready(kSeats), node_);
     read_mailboxes();
     if (stop.received()) node_.leave();
-    if (now >= memory_look_at_) look_at_memory(now);
+    if (now >= memory_look_at_) {
+      look_at_memory(now);
+      environment_.note_pairing(node_);
+    }
     if (environment_.stop_watch().must_end(now))
       return environment_.stop_watch().leave_last_word(node_);
     if (leaving_ || node_.may_end()) return;

@@ -31,6 +31,12 @@ static disk::PointRules point_rules(const config::Storage& storage) {
   return rules;
 }
 
+void SeatEnvironment::note_pairing(const replica::Node& node) {
+  const std::optional<replica::Record>& record = node.seats().record();
+  if (store::Store* store = own_store())
+    store->note_paired(record && record->backup ? record->lineage : 0);
+}
+
 void SeatEnvironment::take_point(disk::Occasion occasion) {
   if (store_thread_) store_thread_->take_point(occasion);
 }

@@ -54,6 +54,8 @@ class SeatEnvironment : public replica::Environment {
   void log(const std::string& sentence) override;
   void fail(const std::string& sentence) override { throw Error(sentence); }
 
+  // See store::Store::note_paired().
+  void note_pairing(const replica::Node& node);
   // These two are for restore points. There are none without storage, nor on a keeper.
   void take_point(disk::Occasion occasion);
   disk::PointTaker* points() { return store_thread_ ? &store_thread_->points() : nullptr; }

@@ -21,8 +21,6 @@ constexpr uint64_t kUsualBudgetIsOneIn = 4;  // parts of the disk
 constexpr uint64_t kLeftFreeIsOneIn = 20;    // likewise, for other programs
 // A rewind writes a second store beside the first. So does a spare that was a replica.
 constexpr uint64_t kStoresWithRoom = 2;
-// A spare never commits, so this alone ends its copy of an ended lineage.
-constexpr Duration kCopyLastsAtLeast = 24h;
 // A commit's sync may wait while a file's blocks are freed.
 constexpr Duration kRestAfterRemoval = 10ms;
 
@@ -48,7 +46,6 @@ PointTaker::PointTaker(const fs::path& store, const PointRules& rules)
 
 void PointTaker::note(const store::SavedState& state) {
   last_ = state;
-  store_has_state_ = state.kind != Kind::kEnded;
   if (state.kind == Kind::kFound) return order(state, Occasion::kRecovery);
   if (state.kind == Kind::kEnded) {
     last_.reset();
@@ -99,7 +96,7 @@ void PointTaker::run(const std::stop_token& stop) {
   }
 }
 
-// All are linked before any is synced, since the store may be waiting. But an ended lineage is
+// All are linked before any is synced, since the store may be waiting. But an ended lineage may be
 // about to have no other names, and a folder without a label would be removed after a power cut.
 void PointTaker::take_ordered() {
   std::vector<Point> linked;
@@ -134,18 +131,18 @@ void PointTaker::prune() {
   std::ranges::reverse(points);
   if (points.empty()) return own_bytes_.store(0);
   const FileSizes of_store = folder_.files_of_store();
-  const uint64_t usual_room_bytes = room(of_store, false);
+  const uint64_t room_bytes = room(of_store);
   FileSizes kept;
   uint64_t kept_bytes = 0;
   std::map<Occasion, size_t> counts;
   for (const Point& point : points) {
     FileSizes files = folder_.files_of(point);
     const uint64_t with_it = kept_bytes + bytes_beyond(files, kept);
-    const bool is_copy = point.occasion == Occasion::kRewind && !store_has_state_;
-    const uint64_t room_bytes = is_copy ? room(of_store, true) : usual_room_bytes;
-    const bool is_old = wall_clock() - Duration(point.taken_unix_ns) >=
-                        std::max(rules_.greatest_age, is_copy ? kCopyLastsAtLeast : Duration{});
-    if (is_old || with_it > room_bytes || ++counts[point.occasion] > kMostOfOneOccasion) {
+    const bool is_copy =
+        point.occasion == Occasion::kRewind && bytes_beyond(files, of_store) < bytes_of_all(files);
+    const bool is_old = wall_clock() - Duration(point.taken_unix_ns) >= rules_.greatest_age;
+    if (!is_copy &&
+        (is_old || with_it > room_bytes || ++counts[point.occasion] > kMostOfOneOccasion)) {
       if (!is_old && kept.empty()) warn("The disk or storage.points_mib has no room for it.");
       folder_.withdraw(point);
       continue;
@@ -157,14 +154,12 @@ void PointTaker::prune() {
   own_bytes_ = bytes_beyond(kept, of_store);
 }
 
-// A copy leaves only what the first checkpoint takes that is to replace it.
-uint64_t PointTaker::room(const FileSizes& of_store, bool is_for_a_copy) const {
+uint64_t PointTaker::room(const FileSizes& of_store) const {
   std::error_code error;
   const fs::space_info disk = fs::space(store_, error);
   if (error) throw Error("Cannot look at " + store_.string() + ": " + error.message() + ".");
   const uint64_t ours =
       disk.available + bytes_of_all(of_store) + bytes_beyond(folder_.files_of_all(), of_store);
-  if (is_for_a_copy) return ours - std::min(ours, most_stored_bytes_ / 2);
   const uint64_t needed = kStoresWithRoom * most_stored_bytes_ + disk.capacity / kLeftFreeIsOneIn;
   return std::min(rules_.budget_bytes.value_or(disk.capacity / kUsualBudgetIsOneIn),
                   ours - std::min(ours, needed));

@@ -1,8 +1,8 @@
 // Takes a store's restore points, and removes those that are too old or have no room.
 //
 // All that touches the disk is done by a thread of its own. The store's thread only names the
-// commit. The last state of an ended lineage is still one of the service's two copies (P8), so it
-// stays, whatever the settings, until this disk has a checkpoint of the next.
+// commit. The last state of an ended lineage is listed, whatever the settings, for as long as the
+// store keeps it as the service's second copy.
 // journal/a-restore-point-is-a-second-name.md
 #pragma once
 
@@ -53,7 +53,7 @@ class PointTaker {
   void take_ordered();
   void publish(Point point) const;
   void prune();
-  uint64_t room(const FileSizes& of_store, bool is_for_a_copy) const;
+  uint64_t room(const FileSizes& of_store) const;
   void warn(const std::string& sentence);
 
   const std::filesystem::path store_;
@@ -62,7 +62,6 @@ class PointTaker {
   std::atomic<Occasion> asked_ = Occasion::kPeriodic;  // which nobody asks for
   std::atomic<uint64_t> most_stored_bytes_ = 0;
   std::atomic<uint64_t> own_bytes_ = 0;
-  std::atomic<bool> store_has_state_ = false;
 
   // The store's thread's alone.
   std::optional<store::SavedState> last_;

@@ -107,17 +107,17 @@ TEST_F(PointTakerTest, AnEndedLineageIsListedBeforeTheStoreRemovesIt) {
   EXPECT_THAT(batches(), ElementsAre(1));
 }
 
-TEST_F(PointTakerTest, AnEndedLineageStaysWhateverTheSettingsUntilTheNextHasACheckpoint) {
+TEST_F(PointTakerTest, AnEndedLineageIsListedWhateverTheSettingsWhileTheStoreKeepsIt) {
   for (const PointRules& rules : {PointRules{.every = 1h, .greatest_age = 1h, .budget_bytes = 1},
                                   PointRules{.every = 1h, .greatest_age = 0h}}) {
     start(rules);
-    taker_->set_most_stored_bytes(fs::space(path_).available / 2);
+    taker_->set_most_stored_bytes(fs::space(path_).capacity);
     replace_state(1, Kind::kEnded);
-    folder_.remove(name_of(1));
     taker_.reset();  // which has pruned by then
     EXPECT_THAT(batches(), ElementsAre(1));
-    start(rules);  // as after a power cut
-    ASSERT_TRUE(comes_true([&] { return taker_->own_bytes() > kFileBytes; }));
+    start(rules);                                                      // as after a power cut
+    ASSERT_TRUE(comes_true([&] { return taker_->own_bytes() > 0; }));  // its label
+    EXPECT_THAT(batches(), ElementsAre(1));
     replace_state(2, Kind::kSynced);
     EXPECT_TRUE(comes_to({}));
   }

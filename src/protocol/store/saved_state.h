@@ -9,7 +9,7 @@ struct SavedState {
   enum class Kind : uint8_t {
     kSynced,  // just now
     kFound,   // as the store was opened, so another log may replace it
-    kEnded,   // likewise, and its lineage is about to be removed
+    kEnded,   // likewise, and an operator has ended its lineage
   };
 
   Kind kind = Kind::kSynced;

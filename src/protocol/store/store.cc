@@ -32,6 +32,10 @@ void Store::open(uint64_t lineage, std::vector<uint64_t> ended) {
   post({.kind = Kind::kOpen, .lineage = lineage, .ended = std::move(ended)});
 }
 
+void Store::note_paired(uint64_t lineage) {
+  if (paired_lineage_.exchange(lineage) != lineage) on_work_();
+}
+
 void Store::pin_cleared(const Position& commit) {
   {
     const std::lock_guard lock(mutex_);
@@ -96,6 +100,7 @@ Time Store::step(Time now) {
       return now;
     }
     follow_pin();
+    if (!ended_files_.empty() && !is_second_copy()) remove_ended();
     std::optional<Job> job = take_job();
     if (!job) return retry_at_;
     count_taken(*job);
@@ -152,15 +157,17 @@ void Store::take_manifest(const Manifest& manifest) {
 void Store::open_now(const Job& job) {
   writer_.reset();
   retry_at_ = Time::max();
-  remove_ended(job);
-  const Survey found = survey(disk_, key_, job.lineage);
-  const Condition condition = found.found.condition;
+  open_lineage_ = job.lineage;
+  has_checkpoint_ = false;
+  find_ended(job);
+  Survey found = survey(disk_, key_, job.lineage);
+  Condition& condition = found.found.condition;
+  if (condition == Condition::kForeign && !ended_files_.empty()) condition = Condition::kEmpty;
   if (condition != Condition::kWrongKey && condition != Condition::kTooNew)
     writer_.emplace(disk_, key_, described_, job.lineage, found, tuning_.segment_bytes,
                     keeps_way_back_);
-  open_lineage_ = job.lineage;
-  if (condition == Condition::kWhole)
-    on_saved({SavedState::Kind::kFound, job.lineage, found.found.mark});
+  has_checkpoint_ = condition == Condition::kWhole;
+  if (has_checkpoint_) on_saved({SavedState::Kind::kFound, job.lineage, found.found.mark});
   last_open_.reset();
   publish([&](Status& status) {
     if (opens_queued_ > 0) return;
@@ -172,7 +179,8 @@ void Store::open_now(const Job& job) {
   });
 }
 
-void Store::remove_ended(const Job& job) {
+void Store::find_ended(const Job& job) {
+  ended_files_.clear();
   std::map<uint64_t, std::vector<std::string>> ended;
   for (const std::string& file : disk_.list()) {
     const std::optional<SegmentName> name = SegmentName::parse(file);
@@ -183,8 +191,21 @@ void Store::remove_ended(const Job& job) {
     const Found last = survey(disk_, key_, lineage).found;
     if (last.condition == Condition::kWhole)
       on_saved({SavedState::Kind::kEnded, lineage, last.mark});
-    for (const std::string& file : files) disk_.remove(file);
+    const bool has_none =
+        last.condition == Condition::kEmpty || last.condition == Condition::kForeign;
+    for (const std::string& file : files)
+      has_none ? disk_.remove(file) : ended_files_.push_back(file);
   }
+}
+
+bool Store::is_second_copy() const {
+  const bool is_writing = writer_ && writer_->is_open();
+  return !has_checkpoint_ && (is_writing || paired_lineage_ != open_lineage_);
+}
+
+// If that fails, the next open() tries again.
+void Store::remove_ended() {
+  for (const std::string& file : std::exchange(ended_files_, {})) disk_.remove(file);
 }
 
 void Store::search_now(const Reach& reach) {
@@ -210,6 +231,7 @@ void Store::sync() {
   const bool commits = writer_.value().has_unsynced_commit();
   writer_.value().sync();
   if (commits) failures_ = 0;
+  has_checkpoint_ |= commits;
   follow_pin();
   publish([&](Status& status) {
     if (!commits) return;

@@ -22,8 +22,12 @@ class Store final : public JobQueue {
 
   // For the node's thread.
 
-  // Ends the log, surveys `lineage`, and removes the `ended` lineages. Later logs are of `lineage`.
+  // Ends the log, and surveys `lineage`. Later logs are of that. The `ended` lineages may be the
+  // service's second copy, so they are removed only once this disk has a checkpoint of `lineage`.
   void open(uint64_t lineage, std::vector<uint64_t> ended = {});
+  // Two replicas hold `lineage`, or with 0, none. A disk that isn't writing it, as on a spare or
+  // for want of room, then needn't keep the ended lineages either.
+  void note_paired(uint64_t lineage);
   // From the next open() on, earlier commits stay until pin_cleared() has passed them.
   void keep_way_back() { keeps_way_back_ = true; }
   void pin_cleared(const Position& commit);
@@ -57,7 +61,9 @@ class Store final : public JobQueue {
   void search_now(const Reach& reach);
   void follow_pin();
   void open_now(const Job& job);
-  void remove_ended(const Job& job);
+  void find_ended(const Job& job);
+  bool is_second_copy() const;
+  void remove_ended();
   void sync();
   void fail(const Error& error, Time now);
   void publish(const std::function<void(Status&)>& change);
@@ -79,11 +85,14 @@ class Store final : public JobQueue {
   std::atomic<bool> awaits_pin_ = false;  // which would free segments
   std::atomic<uint64_t> changes_ = 0;
   std::atomic<bool> insists_ = false;
+  std::atomic<uint64_t> paired_lineage_ = 0;
 
   // The disk's thread's alone.
   std::optional<Writer> writer_;
   std::optional<Job> last_open_;  // while it has yet to succeed
   uint64_t open_lineage_ = 0;
+  bool has_checkpoint_ = false;  // of that lineage
+  std::vector<std::string> ended_files_;
   Survey searched_;
   uint64_t last_log_ = 0;
   Manifest next_;       // the last that was described, but for its description and rows

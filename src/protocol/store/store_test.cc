@@ -365,6 +365,45 @@ TEST_F(StoreTest, AnotherLineageStaysUntilAnOperatorHasEndedIt) {
   EXPECT_EQ(Machine(disk_).found().condition, Condition::kForeign);
 }
 
+TEST_F(StoreTest, AnEndedLineageStaysUntilTheDiskHasACheckpointOfTheNext) {
+  const State state = fill(3);
+  Machine machine(disk_, kKey, kLineage + 1);
+  machine.store.open(kLineage + 1, {kLineage});
+  machine.drain();
+  EXPECT_EQ(machine.found().condition, Condition::kEmpty);
+  machine.serve_alone();
+  for (int count = 0; count < 1000; ++count) machine.step();
+  machine.store.note_paired(kLineage + 1);  // but this disk is about to have it too
+  for (int count = 0; count < 1000; ++count) machine.step();
+  EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{3}, state));
+  machine.save(1);
+  machine.drain();
+  EXPECT_FALSE(recover(disk_));
+}
+
+TEST_F(StoreTest, AnEndedLineageMakesRoomOnlyOnceTwoReplicasHoldTheNext) {
+  const State state = fill(30);
+  disk_.capacity_bytes = disk_.used_bytes();
+  Machine machine(disk_, kKey, kLineage + 1);
+  machine.store.open(kLineage + 1, {kLineage});
+  machine.drain();
+  machine.serve_alone();
+  machine.store.note_paired(kLineage);
+  uint64_t batch = 0;
+  const auto serve = [&] {
+    machine.write(random_);
+    machine.capture(++batch);
+    for (int count = 0; count < 200; ++count) machine.step();
+  };
+  while (batch < 20) serve();
+  EXPECT_NE(machine.store.status().trouble, "");
+  EXPECT_TRUE(recover(disk_) == std::pair(uint64_t{30}, state));
+  machine.store.note_paired(kLineage + 1);
+  while (machine.store.status().saved_ticket == 0 && batch < 100) serve();
+  EXPECT_NE(machine.store.status().saved_ticket, 0);
+  EXPECT_FALSE(recover(disk_));
+}
+
 TEST_F(StoreTest, ACopyThatNoCheckpointCompletesNeverReplacesTheLast) {
   const State state = fill(3);
   Machine spare(disk_);

@@ -1,0 +1,28 @@
+# An ended history stays in the store
+
+## The problem
+
+After [a rewind](a-rewind-is-one-swap.md), one disk has the new history. The other replica's store removed the old one at once, and trusted a restore point to keep it.
+A reading found three ways in which that failed: the point made room for a checkpoint that had yet to come, the point could not be made, or a day passed. If the rewinding machine was lost then, so was everything.
+
+## Options
+
+| option | |
+|---|---|
+| Exempt the point from more limits | A point is a convenience whose errors are only warnings. Each exemption had left another gap. |
+| Refuse the rewind unless the other replica has pinned its state | It needs a new question between machines, and refuses just when a replica is off. It covers neither `restore` nor `create --discard-state`. |
+| Make room once this machine has the new state in memory | A joiner that the record doesn't name yet can't take over, and has nothing on its disk. |
+| **The store keeps the ended history until its disk has a checkpoint of the next** | Chosen. It is the writer's own invariant, across lineages, and needs no write, no room and no clock. |
+
+A spare never commits, and a small disk can't hold both. So a disk that isn't writing the new history also gives up the old one once the record names a backup: two other copies exist then.
+A disk that is too small says `failing` until that moment, and a keeper stands in for it. The point is now only the name by which `abreast points` lists that state.
+
+## The same question elsewhere
+
+| | |
+|---|---|
+| `restore`, `create --discard-state` | They end a lineage in the same way, so the rule covers them. |
+| A revival, a cold join | They stay in one lineage, where the writer keeps the last synced checkpoint until a later one is synced, and fails rather than make room. |
+| A keeper | It gives up an ended lineage's log when it swears to the next. That is the second copy only if the other replica's disk is already lost, which is P8's limit of a second machine. `rewind` says so before it asks. |
+
+Both unit tests of the store fail without the rule. No answer waits for any of this but for one rename of each old file, once.
