@@ -31,7 +31,8 @@ add_library(abreast-guest SHARED
   core/gauges.cc core/log_output.cc core/resource_limits.cc core/timer.cc core/tracking.cc
   core/memory_use.cc core/scavenger.cc core/setbacks.cc core/surroundings.cc core/window.cc
   core/process.cc core/slots.cc core/vessels.cc files/file_parcel.cc
-  calls/processes/family.cc calls/processes/fork.cc filesystem/shared_memory.cc
+  calls/processes/family.cc calls/processes/fork.cc calls/processes/own_id.cc
+  filesystem/shared_memory.cc
   threads/dispatcher.cc threads/futex.cc threads/long_call.cc threads/mutex_waits.cc threads/interest.cc threads/scheduler.cc
   threads/leases.cc calls/local.cc tcp/lease.cc
   threads/phase.cc threads/signal_queue.cc threads/thread.cc threads/turns.cc threads/watchdog.cc

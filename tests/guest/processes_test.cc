@@ -129,6 +129,45 @@ TEST(Processes, CarryOnInATwinThatHadOthersOrNone) {
   }
 }
 
+// Two machines revive one state. Gives the worker's number before, and after on one of them.
+std::pair<std::string, std::string> revive_twice(const GuestProcess::Options& options) {
+  std::array<Driver, 2> guests{Driver(options), Driver(options)};
+  for (Driver& guest : guests) guest.run();
+  Client first(guests[0], 1);
+  first.connect();
+  const std::string before = first.ask("number");
+  std::set<std::string> drawn{first.ask("draw")};
+  for (Driver& guest : guests) guest.run(Batch::kCut);
+  guests[1].overwrite_with(guests[0]);
+  std::string after;
+  for (uint8_t each : {0, 1}) {
+    guests[each].process().set_secret({7, each});
+    guests[each].run(Batch::kRevived);
+    Client client(guests[each], 2);
+    client.connect();
+    after = client.ask("number");
+    drawn.insert(client.ask("draw"));
+  }
+  EXPECT_EQ(drawn.size(), 3);
+  return {before, after};
+}
+
+TEST(Processes, KeepTheirNumbersInARevivalThatReseedsOpenSsl) {
+  const auto first = forking({"keying_server"});
+  auto executed = first;
+  executed.command.insert(executed.command.begin(), "/usr/bin/env");
+  for (const auto& options : {first, executed}) {
+    const auto [before, after] = revive_twice(options);
+    EXPECT_EQ(before, "3\n");
+    EXPECT_EQ(after, before);
+  }
+}
+
+TEST(Processes, ARevivalReseedsAnOpenSslThatIsInsideTheProgram) {
+  const auto [before, after] = revive_twice(forking({"embedded_keying_server"}));
+  EXPECT_NE(after, before);
+}
+
 TEST(Processes, OneThatCrashesOrSpinsHoldsUpNoOther) {
   Forked server;
   server.clients[0].ask("crash");

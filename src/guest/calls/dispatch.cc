@@ -8,6 +8,7 @@
 #include "guest/calls/memory.h"
 #include "guest/calls/process.h"
 #include "guest/calls/processes/family.h"
+#include "guest/calls/processes/own_id.h"
 #include "guest/calls/residence.h"
 #include "guest/calls/scheduling.h"
 #include "guest/calls/sockets.h"
@@ -242,7 +243,7 @@ long dispatch(Frame& frame) {
     case SYS_gettid:
       return running_thread->id;
     case SYS_getpid:
-      return this_process().id;
+      return sys_getpid(frame);
 
     case SYS_setuid:
     case SYS_setresuid:

@@ -7,6 +7,7 @@
 #include "guest/calls/exec/loader.h"
 #include "guest/calls/memory.h"
 #include "guest/calls/processes/fork.h"
+#include "guest/calls/processes/own_id.h"
 #include "guest/core/address_space.h"
 #include "guest/core/gauges.h"
 #include "guest/core/low_window.h"
@@ -96,6 +97,7 @@ long replace_program(Frame& frame, const Executable& found, const FirstStack& st
   if (long failure = empty_address_space()) return failure;
   if (long failure = low_window::give_back()) return failure;
   this_address_space().executed = {};
+  forget_programs_generator();
   if (!found.is_first_programs_copy) note_executed_file(found.program.file->node());
 
   const long programs_bias = load(found.program);
