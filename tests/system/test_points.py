@@ -25,13 +25,13 @@ class PointsTest(SystemTest):
     def points(self, lab, machine):
         return json.loads(lab.output_of(machine, "points", "--json"))["points"]
 
-    def wait_for_point(self, lab, machine, occasion):
+    def wait_for_point(self, lab, machine, *occasions):
         """The name of the latest."""
 
         def names():
-            return [point["point"] for point in self.points(lab, machine) if point["occasion"] == occasion]
+            return [point["point"] for point in self.points(lab, machine) if point["occasion"] in occasions]
 
-        lab.wait_for(f"{machine}'s {occasion} point", lambda _: names(), 30)
+        lab.wait_for(f"{machine}'s {' or '.join(occasions)} point", lambda _: names(), 30)
         return names()[-1]
 
 
@@ -48,7 +48,8 @@ class Points(PointsTest):
         lab.output_of("a", "restart", "--yes")
         primary = lab.wait_protected(30)["primary"]
         self.wait_for_point(lab, primary, "restart")
-        self.wait_for_point(lab, "b" if primary == "a" else "a", "recovery")
+        other = "b" if primary == "a" else "a"  # which may have begun to start the server anew too
+        self.assertGreater(self.wait_for_point(lab, other, "recovery", "restart"), deploys[other])
         lab.fault("kill all")
         lab.restart(30)
         for machine, point in deploys.items():
