@@ -14,6 +14,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <ucontext.h>
 
 #include <algorithm>
 #include <array>
@@ -24,6 +25,7 @@
 #include <filesystem>
 #include <fstream>
 #include <mutex>
+#include <span>
 #include <sstream>
 #include <thread>
 #include <vector>
@@ -390,6 +392,25 @@ void then_cancelling() {
   ABREAST_CHECK(destroyed == 2);
 }
 
+void check_small_stack() { go_on_with("then_small_stack"); }
+
+// The loader binds a function at its first call, on whatever stack that is made.
+void then_small_stack() {
+  constexpr size_t kStackBytes = 8 << 10;
+  static std::array<char, 4 * kStackBytes> memory;
+  static ucontext_t caller, coroutine;
+  const std::span beneath = std::span(memory).first(memory.size() - kStackBytes);
+  memory.fill(1);
+  ABREAST_CHECK(getcontext(&coroutine) == 0);
+  coroutine.uc_stack = {
+      .ss_sp = beneath.data() + beneath.size(), .ss_flags = 0, .ss_size = kStackBytes};
+  coroutine.uc_link = &caller;
+  makecontext(
+      &coroutine, +[] { srand48(1); }, 0);  // which nothing else calls
+  ABREAST_CHECK(swapcontext(&caller, &coroutine) == 0);
+  ABREAST_CHECK(std::ranges::all_of(beneath, [](char byte) { return byte == 1; }));
+}
+
 // The rest are only for a guest.
 
 void check_short_cuts() { go_on_with("then_short_cuts"); }
@@ -445,6 +466,8 @@ int main(int count, char** arguments) {
                      {"first_programs_link", check_first_programs_link},
                      {"cancelling", check_cancelling},
                      {"then_cancelling", then_cancelling},
+                     {"small_stack", check_small_stack},
+                     {"then_small_stack", then_small_stack},
                      {"short_cuts", check_short_cuts},
                      {"then_short_cuts", then_short_cuts},
                      {"environment", show_environment},

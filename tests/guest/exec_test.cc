@@ -64,7 +64,7 @@ INSTANTIATE_TEST_SUITE_P(Every, OfAProgram,
 INSTANTIATE_TEST_SUITE_P(One, OfAProgram,
                          testing::Combine(testing::Values("errors", "descriptors", "signals",
                                                           "from_a_handler", "first_programs_link",
-                                                          "cancelling"),
+                                                          "cancelling", "small_stack"),
                                           testing::Values("dynamic")),
                          name_of);
 

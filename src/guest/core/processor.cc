@@ -144,7 +144,9 @@ bool enlarge_save_area(uintptr_t features) {
            full_size - state_bytes < 4 * kAlignment;
   });
   if (found == words.end()) return false;
-  *found = std::max(*found, kEnoughBytes);
+  // No more, either. An executed program's loader has believed kVectorStateBytes, which would
+  // overrun a handler's or a coroutine's small stack.
+  *found = kEnoughBytes;
   return true;
 }
 
