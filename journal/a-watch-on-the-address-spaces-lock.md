@@ -54,8 +54,24 @@ Debian 12's 6.1.0-50 was booted in QEMU 7.2, with its systemd.
 - Two of about 30 starts hung the emulated kernel, with a thread for each emulated processor. The one with a backtrace stood for ever on the tracepoint's own five-byte no-op in `pagemap_read`.
   Linux patches that place by way of a breakpoint, so I take it that the emulator kept a stale translation. That is not proven, and no real machine with 6.1 was tried.
 
+## Other programs' BPF
+
+A BPF program on a tracepoint can refuse a record, which no perf event then gets. So it could hide a debugger's write until the scrubber found it.
+Only a program of the type `BPF_PROG_TYPE_TRACEPOINT` can be attached there. So a watch begins only if none is loaded, and is made anew whenever any program is loaded or unloaded.
+Linux reports those as side-band records, which no program can refuse, on the events that already watch for processors. A cut pays nothing for it.
+
+| option | why not |
+|---|---|
+| Ask at each cut what is attached (`PERF_EVENT_IOC_QUERY_BPF`) | It takes the helper's capability, so two wake-ups in each pause. And it misses a program that came and went between two cuts. |
+| Take the lock at each cut, and demand a record | A program may refuse only some records. |
+| An instance of ftrace, which no program filters | It outlives a killed replica, and needs a writable tracefs. |
+| A program of our own on the raw tracepoint | It would keep the speed beside such agents, and is the next thing to try. It means code of ours in the kernel. |
+
+The price is that the unit allows `bpf()`, which only the helper has a capability for, and that cuts search while a watch is made anew, as when systemd starts a unit with a filter.
+The tests fake the programs, since a real one would disturb each watch on the machine.
+
 ## What is left
 
 - **A reader costs a search too,** as `ps` does for the command line. One that reads `smaps` holds up that cut until it has finished. So the search keeps its slices and its threads.
-- A BPF program of somebody else's on the same tracepoint can hide its events from all others. The scrubber would then find such a write, as it does one to the image's file.
+- A machine that has a BPF program for tracepoints loaded, as some security agents do, searches at each cut.
 - In a container the filter would need the guest's number outside it, so the search stays.

@@ -93,10 +93,10 @@ if(TARGET scavenger_test)
 endif()
 
 abreast_test(tracking_test CORES 8
-  SOURCES page_hashes_test.cc patched_stores_test.cc tracking_test.cc
+  SOURCES fake_bpf.cc page_hashes_test.cc patched_stores_test.cc tracking_test.cc
   USES guest_driver mirror)
 if(TARGET tracking_test)
-  target_link_options(tracking_test PRIVATE LINKER:--wrap=ioctl)
+  target_link_options(tracking_test PRIVATE LINKER:--wrap=ioctl LINKER:--wrap=syscall)
 endif()
 
 foreach(program guest_cost tracking_cost)

@@ -11,6 +11,7 @@
 
 #include "base/test_support.h"
 #include "driver.h"
+#include "fake_bpf.h"
 #include "guest/pagemap_scan.h"
 #include "io/dirty/tracked_image.h"
 
@@ -317,6 +318,39 @@ TEST_P(Watching, APageThatIsWrittenJustAfterItWasProtectedStaysTracked) {
 
 INSTANTIATE_TEST_SUITE_P(, Watching,
                          testing::Values(config::Tracking::kLog, config::Tracking::kCompare));
+
+// The fake comes first, since the watch begins with the first cut.
+class WatchingBesideBpf : protected FakeBpf, public Watching {};
+
+TEST_P(WatchingBesideBpf, AProgramThatHidesTheTracepointHidesNoWrite) {
+  load(BPF_PROG_TYPE_SOCKET_FILTER);
+  load(BPF_PROG_TYPE_TRACEPOINT);
+  hide_tracepoints();
+  poke(7);
+  expect_next_cut_has(7);
+  eventually([&] {
+    EXPECT_TRUE(cut_searches());
+    return image_.stray_report().watch.starts_with("A BPF program");
+  });
+}
+
+TEST_P(WatchingBesideBpf, AProgramThatCameAndWentBetweenTwoCutsHidNoWrite) {
+  load(BPF_PROG_TYPE_TRACEPOINT);
+  hide_tracepoints();
+  poke(7);
+  unload_all();
+  expect_next_cut_has(7);
+  eventually([&] { return !cut_searches(); });
+}
+
+TEST_P(WatchingBesideBpf, OtherKindsOfProgramLeaveItOn) {
+  load(BPF_PROG_TYPE_CGROUP_SKB);
+  eventually([&] { return !cut_searches(); });
+  poke(7);
+  expect_next_cut_has(7);
+}
+
+INSTANTIATE_TEST_SUITE_P(, WatchingBesideBpf, testing::Values(config::Tracking::kLog));
 
 class Unmapping : public Scrubbing {
  protected:

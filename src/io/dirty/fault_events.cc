@@ -1,6 +1,7 @@
 #include "io/dirty/fault_events.h"
 
 #include <fcntl.h>
+#include <linux/bpf.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -17,8 +18,9 @@ namespace abreast::dirty {
 namespace {
 
 struct Request {
+  enum class Job : uint32_t { kOpenFaults, kOpenTrace, kFindProgram };
   int target;
-  uint32_t is_trace;
+  Job job;
   uint32_t kind;  // a FaultKind or a Trace
 };
 
@@ -80,7 +82,7 @@ uint64_t read_tracepoint_id(const char* path) {
 int open_trace(Trace trace, int target) {
   // To end a mount takes Linux a while, so each is read only once.
   static std::array<std::atomic<uint64_t>, 2> ids;
-  const bool is_hotplug = trace == Trace::kHotplugs;
+  const bool is_hotplug = trace == Trace::kChanges;
   std::atomic<uint64_t>& id = ids[is_hotplug ? 1 : 0];
   const char* path =
       is_hotplug ? "events/cpuhp/cpuhp_exit/id" : "events/mmap_lock/mmap_lock_acquire_returned/id";
@@ -90,14 +92,48 @@ int open_trace(Trace trace, int target) {
   event.type = PERF_TYPE_TRACEPOINT;
   event.config = id;
   event.disabled = 1;
+  event.bpf_event = is_hotplug ? 1 : 0;
   if (trace != Trace::kLocksOfThread) return open_event(event, -1, target);
   event.sample_type = PERF_SAMPLE_RAW;
   return open_event(event, target, -1);
 }
 
+// Linux refuses any stray byte, and braces clear only a union's first member.
+bpf_attr no_arguments() {
+  bpf_attr arguments;
+  std::memset(&arguments, 0, sizeof arguments);
+  return arguments;
+}
+
+int call_bpf(bpf_cmd command, bpf_attr& arguments) {
+  return static_cast<int>(syscall(SYS_bpf, command, &arguments, sizeof arguments));
+}
+
+// An errno: EEXIST if there is one, and ENOENT if there is none.
+int find_tracepoint_program() {
+  bpf_attr next = no_arguments();
+  for (; call_bpf(BPF_PROG_GET_NEXT_ID, next) == 0; next.start_id = next.next_id) {
+    bpf_attr named = no_arguments();
+    named.prog_id = next.next_id;
+    const Descriptor program(call_bpf(BPF_PROG_GET_FD_BY_ID, named));
+    if (!program && errno == ENOENT) continue;  // it has just gone
+    bpf_prog_info facts{};
+    bpf_attr asked = no_arguments();
+    asked.info = {static_cast<uint32_t>(program.get()), sizeof facts,
+                  reinterpret_cast<uintptr_t>(&facts)};
+    if (!program || call_bpf(BPF_OBJ_GET_INFO_BY_FD, asked) != 0) return errno;
+    if (facts.type == BPF_PROG_TYPE_TRACEPOINT) return EEXIST;
+  }
+  return errno;
+}
+
 int open_here(Request request) {
-  return request.is_trace != 0 ? open_trace(static_cast<Trace>(request.kind), request.target)
-                               : open_faults(request.target, static_cast<FaultKind>(request.kind));
+  if (request.job == Request::Job::kOpenFaults)
+    return open_faults(request.target, static_cast<FaultKind>(request.kind));
+  if (request.job == Request::Job::kOpenTrace)
+    return open_trace(static_cast<Trace>(request.kind), request.target);
+  errno = find_tracepoint_program();
+  return -1;
 }
 
 [[noreturn]] void be_helper(int socket) {
@@ -146,11 +182,19 @@ int open_anywhere(Request request) {
 }  // namespace
 
 int open_fault_event(pid_t pid, FaultKind kind) {
-  return open_anywhere({pid, 0, static_cast<uint32_t>(kind)});
+  return open_anywhere({pid, Request::Job::kOpenFaults, static_cast<uint32_t>(kind)});
 }
 
 int open_trace_event(Trace trace, int thread_or_processor) {
-  return open_anywhere({thread_or_processor, 1, static_cast<uint32_t>(trace)});
+  return open_anywhere(
+      {thread_or_processor, Request::Job::kOpenTrace, static_cast<uint32_t>(trace)});
+}
+
+bool has_tracepoint_program() {
+  const int result = open_anywhere({0, Request::Job::kFindProgram, 0});
+  if (errno != EEXIST && errno != ENOENT)
+    or_throw(result, "list Linux's BPF programs, which needs CAP_SYS_ADMIN and the call bpf()");
+  return errno == EEXIST;
 }
 
 void start_fault_event_helper() {

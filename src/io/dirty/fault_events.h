@@ -14,13 +14,16 @@ enum class FaultKind : uint32_t { kMinor, kMajor };
 enum class Trace : uint32_t {
   kLocksOfThread,  // of address spaces, with the tracepoint's fields
   kLocks,          // those on one processor, with no fields
-  kHotplugs,       // the steps by which processors come and go, likewise
+  kChanges,        // processors and BPF programs that come and go, likewise
 };
 
 // Both return as open() does. For any thread.
 int open_fault_event(pid_t pid, FaultKind kind);
 // It is not yet enabled.
 int open_trace_event(Trace trace, int thread_or_processor);
+// Whether the machine has a BPF program loaded that could be attached to a tracepoint. Throws Error
+// if that can't be told. For any thread.
+bool has_tracepoint_program();
 
 // From now on a child opens them, with the capabilities that this process has now. The child does
 // nothing else, and ends with this process. Call it while there is only one thread.

@@ -137,6 +137,10 @@ void require_machines_own_pids() {
 class TestedWatch {
  public:
   explicit TestedWatch(const std::vector<Space>& spaces) {
+    // What such a program refuses, no event gets, and nothing tells when it is attached. `changes_`
+    // shows any that is loaded from now on.
+    if (has_tracepoint_program())
+      throw Error("A BPF program for tracepoints is loaded, and could hide a debugger's write.");
     locks_.emplace(Trace::kLocks, filter_for(spaces));
     expect_seen("a write to /proc/PID/mem", [&] { stand_in_.write_by_file(); });
     expect_seen("process_vm_writev", [&] { stand_in_.write_by_call(); });
@@ -146,8 +150,9 @@ class TestedWatch {
       expect_seen("the guest's lock", [&] { await_lock_holders(space.userfault); });
   }
 
-  // An event ends for good when its processor goes offline, and a new processor has none.
-  bool is_outdated() { return hotplugs_.have_grown(); }
+  // An event ends for good when its processor goes offline, and a new processor has none. A new BPF
+  // program may be one that hides records.
+  bool is_outdated() { return changes_.have_grown(); }
   bool is_disturbed() {
     const bool has_grown = locks_.value().have_grown();
     return std::exchange(is_new_, false) || has_grown;
@@ -174,7 +179,7 @@ class TestedWatch {
       throw Error(fmt::format("Linux's tracepoint doesn't show {}.", what));
   }
 
-  TraceRings hotplugs_{Trace::kHotplugs, ""};
+  TraceRings changes_{Trace::kChanges, ""};
   StandIn stand_in_;
   std::optional<TraceRings> locks_;
   bool is_new_ = true;
