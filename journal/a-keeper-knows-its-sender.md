@@ -54,4 +54,4 @@ A commit is named here by its batch and its stamp, which the table above turned 
 ## What is left
 
 - **A replica of a pair** that is back before its partner has gone on without it. [A vote now waits for that partner](a-vote-waits-for-the-partner.md).
-- **Both replicas' disks are slow at the moment of the snapshot,** the primary's so that it leaves commits out, and a tail is later anchored among those. The earliest commit of that reach may then be from after the revert, and still have the anchor in its descent. It takes faults on two machines.
+- **Both replicas' disks are slow at the moment of the snapshot,** so that a tail is anchored among commits that the primary's has left out. [A base now needs proof](a-base-needs-proof.md).

@@ -12,11 +12,15 @@ constexpr size_t kMostRecentImages = 32;
 constexpr uint32_t kAuditedPercent = 5;
 constexpr Duration kLongestQueue = 1s;
 
+store::MemoryDisk after_loss_of_power(store::MemoryDisk disk) {
+  for (auto& [name, file] : disk.files) file.bytes.resize(file.synced_bytes);
+  return disk;
+}
+
 // Calls `visit` with the body of each frame that makes the commit which `reach` is given, if any.
 bool read_log(const store::MemoryDisk& disk, const store::Key& key, uint64_t lineage,
               const store::Reach& reach, const std::function<void(Bytes)>& visit) {
-  store::MemoryDisk left = disk;
-  for (auto& [name, file] : left.files) file.bytes.resize(file.synced_bytes);
+  store::MemoryDisk left = after_loss_of_power(disk);
   const bool is_kept = key == Keeper::kOpenKey;
   const store::Survey found =
       (is_kept ? store::survey_back : store::survey_base)(left, key, lineage, reach);
@@ -53,6 +57,18 @@ std::optional<Buffer> base_in_store(const store::MemoryDisk& files, uint64_t lin
   const bool has_found =
       read_log(files, Disk::kKey, lineage, reach, [&](Bytes body) { log.apply_entries(body); });
   return has_found ? std::optional(image) : std::nullopt;
+}
+
+// A recovery would refuse it, as it must if the machine had been reverted.
+bool has_only_doubtful_base(const Disk& disk, const store::Reach& reach, Bytes tail) {
+  store::MemoryDisk left = after_loss_of_power(disk.contents().files);
+  const store::Survey base = store::survey_base(left, Disk::kKey, disk.lineage(), reach);
+  if (base.chain.empty() || base.is_vouched_for) return false;
+  Buffer image(sizeof(GuestMemory));
+  store::LogReader log(image, checkpoint::WorkerPool::alone());
+  log.look_for(base.found.mark);
+  log.apply_tail(tail, nullptr);
+  return log.misses_commit();
 }
 
 std::optional<Buffer> base_in_kept_log(const KeptFiles& files, const store::Reach& reach) {
@@ -320,6 +336,9 @@ void Keeping::audit() const {
     if (other.files().promised.lineage != files().promised.lineage) continue;
     check(base_in_store(host->disk().contents().files, host->disk().lineage(), reach), *host,
           "disk");
+    world_.require(!entries || !has_only_doubtful_base(host->disk(), reach, *entries),
+                   "P8: nothing shows that what {} keeps leads on from {}'s disk", host_.name(),
+                   host->name());
     check(base_in_kept_log(other.files(), reach), *host, "kept log");
     check(other.base_in_shadow(reach), *host, "shadow");
   }

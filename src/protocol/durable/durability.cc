@@ -9,6 +9,7 @@ namespace abreast::replica {
 constexpr Duration kJoinerComesWithin = 1s;
 // A loser loads so much of a keeper's log in about half a second.
 constexpr uint64_t kQuicklyLoadedBytes = 512 << 20;
+constexpr size_t kMostSavesAheadOfAnchor = 64;
 
 static bool keeps_up(const Saved& saved) {
   return saved.state == DiskHealth::kPrompt || saved.state == DiskHealth::kNone;
@@ -48,11 +49,7 @@ Saved Durability::follow(const store::Term& term, bool is_enrolled) {
   const uint64_t by_log = std::min(clearance_.with_backups_log, log_.synced_through(by_commit));
   safe_through_ = std::max(by_commit, by_log);
   const uint64_t cleared = std::min(by_commit, twin_has_);
-  // The primary's disk may have left commits out, so the anchor must reach one that it reported.
-  if (primarys_next_ == primarys_reached_) primarys_next_ = clearance_.primarys;
-  if (primarys_next_ <= twin_has_ || primarys_next_ == UINT64_MAX)
-    primarys_reached_ = primarys_next_;
-  pin(cleared, std::min(own, primarys_reached_));
+  pin(cleared, own);
   return saved;
 }
 
@@ -122,7 +119,7 @@ void Durability::lead(const Situation& situation) {
   clearance_.without_backup = std::max(clearance_.without_backup, cleared_with_keeper_);
   const uint64_t whole_elsewhere =
       std::max(std::min(partners, twin_has_), keeper_.status().is_whole ? keeper_.kept() : 0);
-  pin(cleared, std::min(own, whole_elsewhere));
+  pin(cleared, whole_elsewhere);
 }
 
 void Durability::keep_keeper(const Situation& situation) {
@@ -196,15 +193,30 @@ bool Durability::may_use_logs() const {
   return is_paired_ && !keeper_.is_on() && logs(disk_.saved()) && logs(*partners_);
 }
 
-void Durability::pin(uint64_t cleared, uint64_t whole_twice) {
+void Durability::pin(uint64_t cleared, uint64_t whole_on_second) {
   if (cleared != 0) cleared_ = std::max(cleared_, commit_of(cleared));
   // A joiner may yet go on from the last that it has confirmed.
   const uint64_t lasting = partners_ ? std::min(cleared, twin_has_) : cleared;
   if (lasting != 0 && commit_of(lasting) > way_back_)
     environment_.pin_cleared(way_back_ = commit_of(lasting));
-  const uint64_t anchor = std::min(whole_twice, lasting);
+  const uint64_t anchor = last_saved_by_primary(std::min(whole_on_second, lasting));
   if (anchor != 0 && commit_of(anchor) > anchor_)
     environment_.pin_anchor(anchor_ = commit_of(anchor));
+}
+
+// The primary's disk may leave commits out, and the next that it has could be from after a revert.
+// So the anchor is one that it has saved. This gives each only once, and otherwise 0.
+uint64_t Durability::last_saved_by_primary(uint64_t through) {
+  if (clearance_.primarys == UINT64_MAX) return through;
+  const store::Position saved = commit_of(clearance_.primarys);
+  if (primarys_saved_.size() == kMostSavesAheadOfAnchor) primarys_saved_.pop_back();
+  if (primarys_saved_.empty() || primarys_saved_.back() < saved) primarys_saved_.push_back(saved);
+  uint64_t last = 0;
+  for (; !primarys_saved_.empty() && primarys_saved_.front() <= commit_of(through);
+       primarys_saved_.pop_front()) {
+    if (primarys_saved_.front().leads_to(saved)) last = primarys_saved_.front().batch;
+  }
+  return last;
 }
 
 }  // namespace abreast::replica

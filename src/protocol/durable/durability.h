@@ -14,6 +14,8 @@
 // Nor does a commit count whose guest has a file open that no second machine could read.
 #pragma once
 
+#include <deque>
+
 #include "protocol/durable/input_log.h"
 #include "protocol/durable/keeper_choice.h"
 
@@ -95,7 +97,8 @@ class Durability {
   bool wants_keeper(const Situation& situation);
   bool awaits_joiner(std::span<const OtherSeat> seats) const;
   void await_disks();
-  void pin(uint64_t cleared, uint64_t whole_twice);
+  void pin(uint64_t cleared, uint64_t whole_on_second);
+  uint64_t last_saved_by_primary(uint64_t through);
   store::Position commit_of(uint64_t batch) const {
     return {term_.restoration, term_.epoch, batch};
   }
@@ -109,9 +112,7 @@ class Durability {
   Clearance clearance_;
   uint64_t safe_through_ = 0;
   uint64_t twin_has_ = 0;
-  // For a backup: a commit of the primary's disk that this replica has had too, and a later one.
-  uint64_t primarys_reached_ = 0;
-  uint64_t primarys_next_ = 0;
+  std::deque<store::Position> primarys_saved_;  // which the anchor has yet to reach
   store::Position cleared_;
   store::Position way_back_;
   store::Position anchor_;

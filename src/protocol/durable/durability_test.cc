@@ -163,11 +163,27 @@ TEST_F(DurabilityTest, UnlessTheKeeperHasTheImage) {
 
 TEST_F(DurabilityTest, APairWhoseDisksKeepUpHasNoKeeperAndMovesTheAnchor) {
   enrol();
+  machine.stored.saved = commit(70);
+  run();
   machine.stored.saved = commit(90);
   durability.on_partners({commit(70), DiskHealth::kPrompt});
   EXPECT_EQ(run(), 70U);
   EXPECT_EQ(machine.keeper_address, "");
   EXPECT_EQ(machine.anchor, commit(70));
+}
+
+TEST_F(DurabilityTest, TheAnchorIsNoCommitThatThePrimarysDiskHasLeftOut) {
+  enrol();
+  for (const uint64_t batch : {50, 60, 90}) {
+    machine.stored.saved = commit(batch);
+    run();
+  }
+  durability.on_partners({commit(70), DiskHealth::kPrompt});
+  run();
+  EXPECT_EQ(machine.anchor, commit(60));
+  durability.on_partners({commit(95), DiskHealth::kPrompt});
+  run();
+  EXPECT_EQ(machine.anchor, commit(90));
 }
 
 TEST_F(DurabilityTest, APairWantsANewAnchorOnceATailWouldBeTooLong) {
@@ -182,6 +198,8 @@ TEST_F(DurabilityTest, APairWantsANewAnchorOnceATailWouldBeTooLong) {
 
 TEST_F(DurabilityTest, AKeeperStandsInForTheBackupsLateDisk) {
   enrol();
+  machine.stored.saved = commit(70);
+  run();
   machine.stored.saved = commit(90);
   durability.on_partners({commit(70), DiskHealth::kLate});
   run();

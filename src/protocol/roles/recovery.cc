@@ -213,14 +213,16 @@ std::optional<store::LoadPlan> Recovery::plan_for(const Word& keeper) const {
     own.own_through = sure;
   if (replica_.guest && replica_.environment.shadow_fits({.reach = own.own_bases()})) return own;
   own.base = Base::kOwnDisk;
-  if (has_checkpoint() && !found_->descent.lacks(holding.anchor(), holding.reach.first_stamp_ns) &&
-      std::min(found_->mark.position, own.own_through.value_or(holding.last())) >= holding.anchor())
-    return own;
+  const bool may_have_base =
+      has_checkpoint() && !found_->descent.lacks(holding.anchor(), holding.reach.first_stamp_ns) &&
+      std::min(found_->mark.position, own.own_through.value_or(holding.last())) >= holding.anchor();
+  // Only a load shows whether it has, so the two ways take turns.
+  if (may_have_base && replica_.disk.tries_to_load() % 2 == 0) return own;
   for (const Word* other : keepers()) {
     if (other->stock.tail.is_whole && holding.reach.has(other->stock.tail.last()))
       return {{Base::kKeeper, other->address, keeper.address, holding}};
   }
-  return std::nullopt;
+  return may_have_base ? std::optional(own) : std::nullopt;
 }
 
 void Recovery::choose_source() {

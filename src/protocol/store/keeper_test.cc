@@ -321,6 +321,78 @@ TEST_F(RevertedDiskTest, NorIsOneWithTheAnchorsPosition) {
   EXPECT_THAT(load_with_tail(), Optional(HasSubstr("has no checkpoint")));
 }
 
+// The anchor is among the commits that the disk has left out, before the snapshot.
+class GappedDiskTest : public RevertedDiskTest {
+ protected:
+  GappedDiskTest() {
+    a->store->insist(false);
+    a.disk_hangs = true;
+    for (int count = 0; count < 40; ++count) {
+      write(a, 10);
+      checkpoint();
+    }
+    part();
+    a.disk_hangs = false;
+    run_for(200ms);
+    a->store->insist(true);
+    EXPECT_LT(a->store->status().saved, *cleared);
+  }
+};
+
+TEST_F(GappedDiskTest, ACommitFromAfterARevertIsNoBaseThoughItDescendsFromTheAnchor) {
+  const auto revert = snapshot();
+  commit();
+  commit();
+  const TestState told = state_of(a);
+  revert(1);
+  ASSERT_FALSE(disk_lacks_last_kept());
+  EXPECT_THAT(load_with_tail(), Optional(HasSubstr("Nothing shows")))
+      << (state_of(a) == told ? "It loaded the true state." : "It loaded a state that never was.");
+  ASSERT_EQ(load(b, LoadPlan{Base::kOwnDisk, "", k.address, kept()}), std::nullopt);
+  EXPECT_TRUE(state_of(b) == told);
+}
+
+TEST_F(GappedDiskTest, OneThatTheTailNamesIsABase) {
+  commit();
+  a->store->insist(false);
+  a.disk_hangs = true;
+  commit();
+  const TestState told = state_of(a);
+  a.disk_hangs = false;
+  lose_power(a);
+  ASSERT_EQ(load_with_tail(), std::nullopt);
+  EXPECT_TRUE(state_of(a) == told);
+}
+
+TEST_F(GappedDiskTest, SoIsOneThatALaterCommitCallsCleared) {
+  a->keeping->stop_keeping();
+  commit();
+  cleared = a->store->status().saved;
+  commit();
+  a->keeping->start_keeping(k.address, term());
+  commit();
+  const TestState told = state_of(a);
+  lose_power(a);
+  ASSERT_EQ(load_with_tail(), std::nullopt);
+  EXPECT_TRUE(state_of(a) == told);
+}
+
+TEST_F(RevertedDiskTest, ACompactionLeavesABaseThatTheDiskVouchesFor) {
+  part();
+  commit();
+  Reach reach = kept().reach;
+  for (int count = 0; count < 150; ++count) {
+    write(a, 10);
+    commit();
+    a->keeping->pin_cleared(*(cleared = a->store->status().saved));
+    run_for(2ms);
+    reach.extend(*cleared);
+    MemoryDisk left = a.own_disk;
+    ASSERT_TRUE(survey_base(left, kKey, kLineage, reach).is_vouched_for) << count;
+  }
+  EXPECT_GT(a->store->status().bases, 2U);
+}
+
 TEST_F(RevertedDiskTest, ItsLastCommitShowsTheForkOnceItHasCaughtUpWithTheKeepers) {
   part();
   const auto revert = snapshot();

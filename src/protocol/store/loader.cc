@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "protocol/checkpoint/restorer.h"
 
 namespace abreast::store {
@@ -114,6 +115,7 @@ bool Loader::take_search() {
   const std::optional<Survey> found = store_->take_search();
   if (!found) return false;
   if (found->chain.empty()) throw Error(found->found.detail);
+  if (!found->is_vouched_for) doubtful_base_ = found->found.mark;
   log_.open(*store_, found->chain);
   progress_.total_bytes = log_.total_bytes();
   state_ = State::kReading;
@@ -124,6 +126,7 @@ bool Loader::take_search() {
 void Loader::end_part() {
   if (!reads_tail_ && !base_is(Base::kOwnShadow)) base_ = log_.last_commit();
   if (!plan_ || !plan_->tail_keeper || std::exchange(reads_tail_, true)) return begin_install();
+  if (doubtful_base_) log_.look_for(*doubtful_base_);
   keeper_ = &journals_.keeping().begin_reading(*plan_->tail_keeper,
                                                {.reach = Reach::only(plan_->holding.last())});
   state_ = State::kAsking;
@@ -156,6 +159,8 @@ bool Loader::fetch(Time now) {
   progress_ = {keeper_->cursor().done_bytes, keeper_->cursor().total_bytes};
   if (!keeper_->is_done()) return true;
   if (log_.last_commit() != kept_.holding.last()) throw Error("The keeper's log is cut short.");
+  if (log_.misses_commit())
+    throw Error("Nothing shows that the keeper's changes lead on from this disk's checkpoint.");
   end_part();
   return true;
 }
@@ -173,6 +178,7 @@ void Loader::note_changes(const std::vector<LinesOfPage>& changes) {
 // The pages that the guest has already must become the checkpoint's too, if only as zeros. But one
 // that has been tracked all along differs from the shadow only where that is known.
 void Loader::begin_install() {
+  ABREAST_CHECK(!doubtful_base_ || (reads_tail_ && !log_.misses_commit()));
   state_ = State::kInstalling;
   std::optional<PageList>& leftovers = tracker_.leftovers();
   if (leftovers) {

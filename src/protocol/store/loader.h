@@ -65,6 +65,7 @@ class Loader final : public checkpoint::ImageEndpoint {
   bool reads_tail_ = false;
   Time moved_at_{};
   Position base_;
+  std::optional<Mark> doubtful_base_;  // which the disk doesn't vouch for
   KeeperReader::Commit kept_;
   checkpoint::LineSet tails_lines_;
 

@@ -81,9 +81,13 @@ void LogReader::apply(const Entry& entry) {
     case Tag::kKeepOnly:
       apply_changes();
       return keep_only(all_in<checkpoint::Extent>(entry));
-    case Tag::kCommit:
-      last_commit_ = commit_in(entry).mark.position;
+    case Tag::kCommit: {
+      const Mark mark = commit_in(entry).mark;
+      last_commit_ = mark.position;
+      if (missing_ && missing_->position == mark.position && missing_->stamp_ns == mark.stamp_ns)
+        missing_.reset();
       return;
+    }
     case Tag::kSealed:
       throw Unusable(Condition::kTooNew, "It has entries that only a keeper's log may have.");
     case Tag::kClearTable:

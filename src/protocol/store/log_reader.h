@@ -30,6 +30,9 @@ class LogReader {
   void apply_entries(Bytes entries);
   // Gives the lines that it has written, and saves them first in `old`, if given.
   std::vector<checkpoint::LinesOfPage> apply_tail(Bytes entries, checkpoint::OldLines* old);
+  // Whether that very commit is among those that are applied from now on.
+  void look_for(const Mark& commit) { missing_ = commit; }
+  bool misses_commit() const { return missing_.has_value(); }
 
   // Once it is done.
   const Position& last_commit() const { return last_commit_; }
@@ -57,6 +60,7 @@ class LogReader {
   std::array<PageSet, checkpoint::WorkerPool::kMaxWorkers> written_;  // in the shadow, by worker
   Connections connections_;
   Position last_commit_;
+  std::optional<Mark> missing_;
   bool has_tail_ = false;  // so any page of the shadow may have been written
 };
 

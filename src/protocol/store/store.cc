@@ -156,6 +156,7 @@ void Store::take_manifest(const Manifest& manifest) {
 
 void Store::open_now(const Job& job) {
   writer_.reset();
+  vouched_for_ = {};
   retry_at_ = Time::max();
   open_lineage_ = job.lineage;
   has_checkpoint_ = false;
@@ -217,21 +218,26 @@ void Store::search_now(const Reach& reach) {
   if (--searches_queued_ == 0) search_ = searched_;
 }
 
+// The commit that is left as the earliest must be one that the disk vouches for: see survey_base().
 void Store::follow_pin() {
   if (!writer_ || !writer_->awaits_pin()) return;
   awaits_pin_ = true;
   std::unique_lock lock(mutex_);
-  const Position cleared = cleared_;
+  const Position cleared = std::min(cleared_, vouched_for_);
   lock.unlock();
-  if (writer_->pin_cleared(cleared)) publish([](Status&) {});
+  if (cleared.leads_to(vouched_for_) && writer_->pin_cleared(cleared)) publish([](Status&) {});
   awaits_pin_ = writer_->awaits_pin();
 }
 
 void Store::sync() {
   const bool commits = writer_.value().has_unsynced_commit();
   writer_.value().sync();
-  if (commits) failures_ = 0;
   has_checkpoint_ |= commits;
+  if (commits) {
+    failures_ = 0;
+    const bool is_own = committed_.descent != Descent{};
+    vouched_for_ = is_own ? committed_.descent.cleared() : committed_.mark.position;
+  }
   follow_pin();
   publish([&](Status& status) {
     if (!commits) return;

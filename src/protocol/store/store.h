@@ -95,8 +95,9 @@ class Store final : public JobQueue {
   std::vector<std::string> ended_files_;
   Survey searched_;
   uint64_t last_log_ = 0;
-  Manifest next_;       // the last that was described, but for its description and rows
-  Manifest committed_;  // likewise
+  Manifest next_;         // the last that was described, but for its description and rows
+  Manifest committed_;    // likewise
+  Position vouched_for_;  // by the last commit that has been synced
   size_t jobs_before_sync_ = 0;
   Time check_segments_at_ = Time::min();
   Time retry_at_ = Time::max();

@@ -9,11 +9,10 @@ namespace {
 
 constexpr const char* kNoBase = "The disk has no checkpoint that the changes lead on from.";
 
-// Gives the last of the segment's commits that `counts`, if any, and notes that in `survey`.
-std::optional<Commit> scan(
-    SegmentReader& segment, uint64_t number, Survey& survey,
-    const std::function<bool(const Entry&)>& counts = [](const Entry&) { return true; }) {
-  std::optional<Commit> commit;
+// Calls `visit` for each of the segment's commits.
+void scan(
+    SegmentReader& segment, uint64_t number,
+    const std::function<void(const Entry&, const Place&, const std::string& description)>& visit) {
   std::string description;
   uint64_t offset = kBlockBytes;
   while (const auto frame = segment.read(offset)) {
@@ -22,16 +21,28 @@ std::optional<Commit> scan(
       const Entry entry = take_entry(body);
       if (entry.tag == Tag::kDescription)
         description.assign(entry.value.begin(), entry.value.end());
-      if (entry.tag != Tag::kCommit || !counts(entry)) continue;
-      commit = commit_in(entry);
-      survey.commit = {number, frame->end, segment.salt()};
-      survey.found = {
-          .mark = commit->mark, .description = description, .descent = descent_in(entry)};
+      if (entry.tag == Tag::kCommit)
+        visit(entry, {number, frame->end, segment.salt()}, description);
     }
   }
   // A loss of power tears only what was never synced. A writer that is still at work may have
   // filled the gap meanwhile.
   if (segment.was_synced_beyond(offset) && !segment.read(offset)) throw segment.damage_at(offset);
+}
+
+// Gives the last of the segment's commits that `counts`, if any, and notes that in `survey`.
+std::optional<Commit> find_last(
+    SegmentReader& segment, uint64_t number, Survey& survey,
+    const std::function<bool(const Entry&)>& counts = [](const Entry&) { return true; }) {
+  std::optional<Commit> commit;
+  scan(segment, number,
+       [&](const Entry& entry, const Place& place, const std::string& description) {
+         if (!counts(entry)) return;
+         commit = commit_in(entry);
+         survey.commit = place;
+         survey.found = {
+             .mark = commit->mark, .description = description, .descent = descent_in(entry)};
+       });
   return commit;
 }
 
@@ -53,12 +64,12 @@ void find_checkpoint(Disk& disk, const Key& key, uint64_t lineage, Survey& surve
   const uint64_t newest = *survey.segments.rbegin();
   survey.commit = {.segment = newest};
   SegmentReader segment(disk, key, {lineage, newest});
-  std::optional<Commit> commit = scan(segment, newest, survey);
+  std::optional<Commit> commit = find_last(segment, newest, survey);
   if (!commit) {
     const Place expected = survey.commit = segment.links().commit;
     if (expected.segment == 0) return;
     SegmentReader older(disk, key, {lineage, expected.segment});
-    commit = scan(older, expected.segment, survey);
+    commit = find_last(older, expected.segment, survey);
     if (!commit || older.salt() != expected.salt || survey.commit.offset < expected.offset) {
       survey.commit = expected;
       throw older.damage_at(expected.offset);
@@ -77,11 +88,12 @@ void find_in_reach(Disk& disk, const Key& key, uint64_t lineage, const Reach& re
        number != survey.segments.rend() && !has_passed_reach; ++number) {
     try {
       SegmentReader segment(disk, key, {lineage, *number});
-      const std::optional<Commit> commit = scan(segment, *number, survey, [&](const Entry& entry) {
-        const Position each = commit_in(entry).mark.position;
-        has_passed_reach |= each < reach.first;
-        return reach.has(each);
-      });
+      const std::optional<Commit> commit =
+          find_last(segment, *number, survey, [&](const Entry& entry) {
+            const Position each = commit_in(entry).mark.position;
+            has_passed_reach |= each < reach.first;
+            return reach.has(each);
+          });
       if (!commit) continue;
       survey.chain.clear();
       follow_chain(disk, key, lineage, commit->first_segment, survey);
@@ -94,39 +106,92 @@ void find_in_reach(Disk& disk, const Key& key, uint64_t lineage, const Reach& re
   survey.found = {Condition::kEmpty, kNoBase + trouble};
 }
 
-// A compaction removes the first segments of commits that stand in a later one.
-void find_base(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach, Survey& survey) {
-  const std::set<uint64_t> segments = survey.segments;
-  std::string trouble;
-  bool has_passed_reach = false;
-  for (auto number = segments.rbegin(); number != segments.rend() && !has_passed_reach; ++number) {
-    for (std::set<uint64_t> broken_bases;;) {
-      std::optional<uint64_t> base;
+// The commits to which a tail of that reach might be applied.
+class Bases {
+ public:
+  struct Base {
+    Commit commit;
+    Place place;
+    bool is_own = false;  // this machine made it, as the primary
+  };
+
+  Bases(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach, const Survey& survey)
+      : reach_(reach) {
+    for (auto number = survey.segments.rbegin();
+         number != survey.segments.rend() && !has_passed_reach_; ++number) {
       try {
-        Survey found{.segments = segments};
         SegmentReader segment(disk, key, {lineage, *number});
-        scan(segment, *number, found, [&](const Entry& entry) {
-          const auto [mark, first_segment] = commit_in(entry);
-          has_passed_reach |= mark.position <= reach.first;
-          if (base || !reach.has(mark.position) || broken_bases.contains(first_segment) ||
-              descent_in(entry).lacks(reach.first, reach.first_stamp_ns))
-            return false;
-          base = first_segment;
-          return true;
-        });
-        if (!base) break;
-        follow_chain(disk, key, lineage, *base, found);
-        found.found.condition = Condition::kWhole;
-        survey = std::move(found);
-        break;
+        take(segment, *number);
       } catch (const Error& error) {
-        if (trouble.empty()) trouble = std::string(" ") + error.what();
-        if (!base) break;
-        broken_bases.insert(*base);
+        note_trouble(error);
       }
     }
   }
-  if (survey.chain.empty()) survey.found = {Condition::kEmpty, kNoBase + trouble};
+
+  const std::vector<Base>& all() const { return all_; }  // the earliest first
+  bool is_vouched_for(const Base& base) const {
+    const Mark& mark = base.commit.mark;
+    const auto cleared = cleared_.lower_bound(mark.position);
+    return !base.is_own ||
+           (mark.position.batch == reach_.first.batch && mark.stamp_ns == reach_.first_stamp_ns) ||
+           (cleared != cleared_.end() && mark.position.leads_to(*cleared));
+  }
+  void note_trouble(const Error& error) {
+    if (trouble_.empty()) trouble_ = std::string(" ") + error.what();
+  }
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  // Of one epoch's commits on one image, no later one could be vouched for if the first is not.
+  void take(SegmentReader& segment, uint64_t number) {
+    std::vector<Base> bases;
+    scan(segment, number, [&](const Entry& entry, const Place& place, const std::string&) {
+      const Commit commit = commit_in(entry);
+      const Position& position = commit.mark.position;
+      const Descent descent = descent_in(entry);
+      note_cleared(descent.cleared());
+      has_passed_reach_ |= position <= reach_.first;
+      const bool is_like_last = !bases.empty() &&
+                                bases.back().commit.first_segment == commit.first_segment &&
+                                bases.back().commit.mark.position.leads_to(position);
+      if (!is_like_last && reach_.has(position) &&
+          !descent.lacks(reach_.first, reach_.first_stamp_ns))
+        bases.push_back({commit, place, descent != Descent{}});
+    });
+    all_.insert(all_.begin(), bases.begin(), bases.end());
+  }
+  void note_cleared(const Position& commit) {
+    const auto next = cleared_.insert(commit).first;
+    if (next != cleared_.begin() && std::prev(next)->leads_to(commit))
+      cleared_.erase(std::prev(next));
+  }
+
+  const Reach& reach_;
+  std::vector<Base> all_;
+  std::set<Position> cleared_;  // the last of each epoch in each segment
+  bool has_passed_reach_ = false;
+  std::string trouble_;
+};
+
+// A compaction removes the first segments of commits that stand in a later one.
+void find_base(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach, Survey& survey) {
+  Bases bases(disk, key, lineage, reach, survey);
+  for (const bool is_vouched_for : {true, false}) {
+    for (const Bases::Base& base : bases.all()) {
+      if (bases.is_vouched_for(base) != is_vouched_for) continue;
+      try {
+        survey.commit = base.place;
+        survey.chain.clear();
+        follow_chain(disk, key, lineage, base.commit.first_segment, survey);
+        survey.found = {.condition = Condition::kWhole, .mark = base.commit.mark};
+        survey.is_vouched_for = is_vouched_for;
+        return;
+      } catch (const Error& error) {
+        bases.note_trouble(error);
+      }
+    }
+  }
+  survey.found = {Condition::kEmpty, kNoBase + bases.trouble()};
 }
 
 Survey survey_by(Disk& disk, uint64_t lineage, const std::function<void(Survey&)>& find) {

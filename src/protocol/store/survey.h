@@ -16,14 +16,17 @@ struct Survey {
   std::vector<Place> chain;
   // Where the last commit is, or should have been.
   Place commit;
+  bool is_vouched_for = false;  // see survey_base()
 };
 
 Survey survey(Disk& disk, const Key& key, uint64_t lineage);
 // Likewise the last checkpoint that `reach` has, though there may be later ones. If the disk has
 // none that is whole, it counts as empty, and the detail says so.
 Survey survey_back(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach);
-// Likewise the checkpoint to which a tail of that reach is applied. That is the earliest, since the
-// machine may have been put back after it, and never one whose Descent lacks the anchor.
+// Likewise the checkpoint to which a tail of that reach is applied. A machine that has been put
+// back makes commits under the positions of others. So it is the earliest that is vouched for: it
+// is the anchor itself, or another machine made it, or a later commit says that it was cleared.
+// Failing that it is the earliest, and is a base only if the tail has that very commit.
 Survey survey_base(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach);
 
 }  // namespace abreast::store

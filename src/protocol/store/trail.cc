@@ -91,6 +91,8 @@ void Trail::pin_anchor(const Position& commit) {
   if (anchor_ && commit <= anchor_->reach.first) return;
   const std::optional<size_t> index = find(commit);
   if (!index || (anchor_ && steps_[*index].commit <= anchor_->reach.first)) return;
+  // The primary's disk has that commit, and may have left the one before it out.
+  if (steps_[*index].commit != commit && commit <= last_mark_) return;
   anchor_ = Changes{.reach = Reach::only(steps_[*index].commit)};
   anchor_->reach.first_stamp_ns = steps_[*index].stamp_ns;
   after_anchor_ = *index;
