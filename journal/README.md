@@ -26,7 +26,7 @@ and older ones keep the words of their day. [The bugs](bugs/README.md) have a fo
 | | |
 |---|---|
 | **The protocol** | [the backup releases](release-from-the-backup.md), [header compression](header-compression.md), [parsing once](a-batch-is-parsed-once.md), [the main loops](the-main-loops-costs.md), [replay](replay-from-a-flooded-address.md), [one controller](one-controller.md), [load never costs a copy](load-never-costs-a-copy.md), [one large write](one-large-write-cost-a-copy.md), [a slower backup](a-slower-backup-sets-the-pace.md), [input merges](input-merges-in-a-backlog.md), [one queue](a-backlog-waits-in-one-queue.md), [a backlog merges](a-backlog-waits-where-it-merges.md), [a lease and the deadline](a-lease-never-outlasts-the-deadline.md), [comparing streams](comparing-streams.md), [small writes leave whole](small-writes-leave-whole.md), [offsets](offsets-from-the-incarnation.md), [the cut](cut-as-a-marked-batch.md), [leases and the arbiter](the-second-vote.md), [dialling out](dialling-out.md), [a dial's numbers](dial-numbers-rise.md), [GMAC for page hashes](gmac-for-page-hashes.md), [switching over](switching-over.md), [a timer that remembers](a-timer-that-remembers.md), [a resend echoes no timestamp](a-resend-echoes-no-timestamp.md), [SACK](sack-is-negotiated.md), [an unscaled window](our-window-is-not-scaled.md), [a mute backup](some-client-must-hear-the-backup.md), [UDP and DNS](udp-leaves-at-most-once.md), [the doctor's client](the-doctor-runs-a-real-client.md) |
-| **The last copy** | [three seats](three-seats.md), [the end of a turn](a-claimant-gives-way-at-the-end-of-its-turn.md), [two seats hold each answer](two-seats-hold-each-answer.md), [a keeper is a process](a-keeper-is-a-process.md), [a fleet's upgrade](a-fleet-passes-through-a-store.md), [a second seat has the program](a-second-seat-has-the-program.md), [a late enrolment](a-late-enrolment.md), [a whole log is a base too](a-whole-log-is-a-base-too.md), [when a service is down](when-a-service-is-down.md), [a cold start](a-cold-start-without-the-third-seat.md), [a seat changes hands](a-seat-changes-hands-without-the-primary.md), [a first cut overtook its resync](a-first-cut-overtook-its-resync.md), [a lone primary makes way](a-lone-primary-makes-way.md), [a spare that can be no twin still keeps](a-spare-that-can-be-no-twin-still-keeps.md), [a stored service stays stored](a-stored-service-stays-stored.md), [a stricter simulator](a-stricter-simulator.md), [a replaced file lost its blocks](a-replaced-file-lost-its-blocks.md), [a keeper knows its sender](a-keeper-knows-its-sender.md), [a vote waits for the partner](a-vote-waits-for-the-partner.md), [a revival outlasts its epoch](a-revival-outlasts-its-epoch.md), [a review of five tests](a-review-of-five-tests.md), [a founder's old disk](a-founders-old-disk-was-sure.md), [an operator's word is for one state](an-operators-word-is-for-one-state.md), [create and a stop beside a waiting seat](create-and-a-stop-beside-a-waiting-seat.md), [planted bugs after keepers](planted-bugs-after-keepers.md), [the verdicts that keepers still need](the-verdicts-that-keepers-still-need.md), [a review of the limits](a-review-of-the-limits.md), [a review of the keepers' tests](a-review-of-the-keepers-tests.md), [who recovers after a crash](the-machine-with-the-trial-recovers.md), [work that waits](work-that-waits-beside-these-files.md), [a reading of keepers](a-reading-of-keepers.md), [a test of keepers](a-test-of-keepers.md), [a keeper holds a tail](a-keeper-holds-a-tail.md), [stalls beside a keeper](stalls-beside-a-keeper.md), [failures at peak traffic](failures-at-peak-traffic.md), [models of keepers](models-of-keepers.md), [every way to end a state](every-way-to-end-a-state.md), [saving and restoring](an-archive-is-restored-as-a-new-history.md) |
+| **The last copy** | [three seats](three-seats.md), [the end of a turn](a-claimant-gives-way-at-the-end-of-its-turn.md), [two seats hold each answer](two-seats-hold-each-answer.md), [a keeper is a process](a-keeper-is-a-process.md), [a fleet's upgrade](a-fleet-passes-through-a-store.md), [a second seat has the program](a-second-seat-has-the-program.md), [a late enrolment](a-late-enrolment.md), [a whole log is a base too](a-whole-log-is-a-base-too.md), [when a service is down](when-a-service-is-down.md), [a cold start](a-cold-start-without-the-third-seat.md), [a seat changes hands](a-seat-changes-hands-without-the-primary.md), [a first cut overtook its resync](a-first-cut-overtook-its-resync.md), [a lone primary makes way](a-lone-primary-makes-way.md), [a spare that can be no twin still keeps](a-spare-that-can-be-no-twin-still-keeps.md), [a stored service stays stored](a-stored-service-stays-stored.md), [a stricter simulator](a-stricter-simulator.md), [a replaced file lost its blocks](a-replaced-file-lost-its-blocks.md), [a keeper knows its sender](a-keeper-knows-its-sender.md), [a base needs proof](a-base-needs-proof.md), [a vote waits for the partner](a-vote-waits-for-the-partner.md), [a revival outlasts its epoch](a-revival-outlasts-its-epoch.md), [a review of five tests](a-review-of-five-tests.md), [a founder's old disk](a-founders-old-disk-was-sure.md), [an operator's word is for one state](an-operators-word-is-for-one-state.md), [create and a stop beside a waiting seat](create-and-a-stop-beside-a-waiting-seat.md), [planted bugs after keepers](planted-bugs-after-keepers.md), [the verdicts that keepers still need](the-verdicts-that-keepers-still-need.md), [a review of the limits](a-review-of-the-limits.md), [a review of the keepers' tests](a-review-of-the-keepers-tests.md), [who recovers after a crash](the-machine-with-the-trial-recovers.md), [work that waits](work-that-waits-beside-these-files.md), [a reading of keepers](a-reading-of-keepers.md), [a test of keepers](a-test-of-keepers.md), [a keeper holds a tail](a-keeper-holds-a-tail.md), [stalls beside a keeper](stalls-beside-a-keeper.md), [failures at peak traffic](failures-at-peak-traffic.md), [models of keepers](models-of-keepers.md), [every way to end a state](every-way-to-end-a-state.md), [saving and restoring](an-archive-is-restored-as-a-new-history.md) |
 | **Failover** | [a pair outranks a lone replica](a-pair-outranks-a-lone-replica.md), [a hiccup costs no copy](a-hiccup-costs-no-copy.md), [what two machines cannot decide](what-two-machines-cannot-decide.md), [which losses have no fix](which-losses-have-no-fix.md), [the fast profile](the-fast-profile-waits-18-ms.md), [a pause and the client's timer](a-pause-lasts-until-the-clients-next-repeat.md), [a cheap takeover](the-backups-table-outlasts-a-takeover.md), [a joiner's table](the-table-is-copied-before-the-first-cut.md) |
 | **Storage** | [restore points](a-restore-point-is-a-second-name.md), [rewinding](a-rewind-is-one-swap.md), [an ended history](an-ended-history-stays-in-the-store.md), [a replay is exact](a-replay-is-exact.md), [a redo log of the shadow](a-redo-log-of-the-shadow.md), [where output waits](output-waits-behind-the-comparator.md), [overlapping checkpoints](checkpoints-for-the-disks-overlap.md), [overwriting, and words](a-store-overwrites-its-files.md), [direct writes](one-direct-write-for-each-sync.md), [threads that stay awake](threads-stay-awake-between-commits.md), [coming back from a disk](coming-back-from-a-disk.md), [the input log](the-input-log.md), [one judge of the latest state](one-judge-of-the-latest-state.md), [trying a crash](a-crash-is-tried-by-splitting-its-input.md) |
 | **The guest** | [a server's own bug](a-servers-own-bug-costs-no-more-than-on-linux.md), [data belongs in a volume](data-belongs-in-a-volume.md), [the mount's contract](the-mounts-contract.md), [a mount hides no new file](a-mount-hides-no-new-file.md), [a process as an image](a-process-as-an-image.md), [driving lwIP](driving-lwip.md), [its stack](one-object-holds-tcp.md), [buffer pools](buffers-are-lent-from-pools.md), [entropy and TLS](entropy-that-never-repeats.md), [threads](threads-that-take-turns.md), [several cores](a-process-for-each-core.md), [their review](a-review-of-several-cores.md), [short stretches](short-stretches-stay-on-core-0.md), [their stacks](a-stack-for-each-threads-calls.md), [hangs](a-hang-that-finishes-batches.md), [guard pages](guard-pages.md), [a sparse image](a-sparse-image-counted-by-its-pages.md), [a page freed twice](a-page-was-freed-twice.md), [files](files-in-the-image.md), [one node for each file](one-node-for-each-file.md), [one owner for each path](one-owner-for-each-path.md), [fatal refusals](which-refusals-are-fatal.md), [stray signals](stray-signals-are-dropped.md), [clocks](a-monotonic-stamp-and-a-settable-time-of-day.md), [large files](large-files-are-compared-as-they-are-read.md), [a lone primary's](a-lone-primary-copies-what-it-opens.md), [bad pointers](a-call-that-faults-is-abandoned.md), [the mount](a-mount-is-a-tcp-client.md), [a restart](a-restart-is-a-recovery-with-a-new-guest.md), [our own TCP](a-tcp-of-our-own.md), [a twin that rests](the-twin-rests-in-a-storm.md), [the sale load](what-stops-the-sale-load.md), [overlap in a rest](checkpoints-overlap-while-the-twin-rests.md), [leases](cores-serve-calls-from-leases.md), [races](races-are-left-to-checkpoints.md) |
