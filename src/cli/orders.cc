@@ -3,6 +3,7 @@
 #include <thread>
 #include <utility>
 
+#include "daemon/admin/admin_socket.h"
 #include "daemon/admin/deploy_json.h"
 
 namespace abreast::cli {
@@ -11,6 +12,17 @@ using Json = nlohmann::json;
 
 constexpr Duration kChangeTakesAtMost = 10s;
 constexpr Duration kLookEvery = 10ms;
+constexpr Duration kRefusalPassesWithin = 5s;
+
+Json place_order(const config::Config& config, const std::string& command) {
+  for (const Time end = Clock::now() + kRefusalPassesWithin;;
+       std::this_thread::sleep_for(kLookEvery)) {
+    Json answer = Json::parse(admin::ask(config.machine.admin_socket, command));
+    if (!answer.contains("error")) return answer;
+    if (!answer.value("may_pass", false) || Clock::now() > end)
+      throw Error(answer["error"].get<std::string>());
+  }
+}
 
 Json wait_on_primary(const config::Config& config, const char* failure,
                      const std::function<bool(const Json&)>& holds) {
@@ -25,7 +37,7 @@ Json wait_on_primary(const config::Config& config, const char* failure,
 
 Json run_trial(const config::Config& config, const replica::DeployOrder& order,
                const std::function<void(const std::string&)>& on_stage) {
-  Json report = ask(config, admin::deploy_command(order));
+  Json report = place_order(config, admin::deploy_command(order));
   for (const Json id = report.at("id"); report.at("under_way");) {
     on_stage(report.at("stage"));
     std::this_thread::sleep_for(kLookEvery);

@@ -1,4 +1,4 @@
-// Waiting on a primary that has been told to change something in its guest.
+// Telling a replica to change the pair or its guest, and waiting until it has.
 #pragma once
 
 #include "cli/command.h"
@@ -6,6 +6,8 @@
 
 namespace abreast::cli {
 
+// As ask(), but a refusal that may pass counts only once it has lasted for 5 s.
+nlohmann::json place_order(const config::Config& config, const std::string& command);
 // Both throw Error with `failure` if it takes too long, or the machine stops being the primary.
 // The first gives the status of which the condition held.
 nlohmann::json wait_on_primary(const config::Config& config, const char* failure,

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "cli/command.h"
+#include "cli/orders.h"
 
 namespace abreast::cli {
 namespace {
@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kOutcomeWithin = 10s;
 
 void switch_over(const config::Config& config, bool confirmed, bool as_json) {
-  nlohmann::json outcome = ask(config, confirmed ? "confirmed-switchover" : "switchover");
+  nlohmann::json outcome = place_order(config, confirmed ? "confirmed-switchover" : "switchover");
   for (Time deadline = Clock::now() + kOutcomeWithin; outcome["state"] == "under way";) {
     if (Clock::now() > deadline) {
       throw Error(

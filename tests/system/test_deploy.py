@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -64,7 +65,7 @@ class DeployTest(FaultTest):
         return json.loads(result.stdout)["release"]
 
     def assert_rolled_back(self, result, why):
-        self.assertEqual(result.returncode, 1)
+        self.assertEqual(result.returncode, 1, result.stdout + result.stderr)
         self.assertIn(why, result.stderr)
 
     def wait_until_all_run(self, lab, release):
@@ -203,6 +204,18 @@ class Authorizer(DeployTest):
             self.wait_until_all_run(lab, release)
             self.fail_over(lab)
 
+    def test_an_order_that_meets_a_lapse_of_the_lease_waits_for_its_end(self):
+        lab = self.start_lab()
+        lab.kill("b")
+        lab.fault("pause k")
+        lab.wait_for("a pause", lambda status: not status["serving"])
+        self.assert_rolled_back(lab.deploy(self.authorizer("new"), *PATIENT), "is not serving")
+        with ThreadPoolExecutor() as pool:
+            deploy = pool.submit(self.deploy, lab, self.authorizer("new"))
+            time.sleep(1)
+            lab.fault("resume")
+            self.assertEqual(deploy.result()["program"], str(self.root / "new"))
+
     def test_a_runtime_of_another_interface_is_refused_and_old_sets_are_removed(self):
         runtime = Path(shutil.copy(built("libabreast-guest.so"), self.root))
         lab = self.start_lab(set=[f"guest.runtime={runtime}"])
@@ -234,7 +247,8 @@ class Faults(DeployTest):
                     while step not in said:
                         is_over = deploy.done()
                         said += log.read()
-                        self.assertFalse(is_over and deploy.result().returncode, said)
+                        if is_over and (result := deploy.result()).returncode:
+                            self.fail(f"Before `{step}`: {result.stderr}{said}")
                 (spare,) = before["machines"].keys() - {before["primary"], before["backup"]}
                 lab.fault(f"kill {spare if victim == 'spare' else victim}")
                 deploy.result()

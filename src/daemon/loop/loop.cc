@@ -55,6 +55,20 @@ replica::Settings settings_with_key(const config::Config& config,
   return settings;
 }
 
+// A pause of either machine costs a sound pair its lease, or its trust in the backup, for a moment.
+// So an order that is refused for the pair's state, and not for another order, may be repeated.
+bool refusal_may_pass(const replica::Node& node, bool is_switchover) {
+  const replica::Status status = node.status();
+  if (status.is_protected || node.switchover().under_way() || node.deploy().is_under_way())
+    return false;
+  if (!is_switchover) return status.role == "primary";
+  const bool is_in_pair = status.role == "primary" || status.role == "backup";
+  using enum replica::Obstacle;
+  return is_in_pair && status.record && status.record->backup &&
+         (status.obstacle == kNone || status.obstacle == kBackupUntested ||
+          status.obstacle == kDiskCatchingUp || status.obstacle == kBackupWithoutArbiter);
+}
+
 }  // namespace
 
 Loop::Loop(const config::Config& config)
@@ -282,12 +296,17 @@ void Loop::read_mailboxes() {
 
 Answer Loop::answer(const std::string& command) {
   auto later = [](auto to_json, auto facts) -> Answer { return std::bind_front(to_json, facts); };
+  auto refuse = [&](const std::string& sentence, bool is_switchover) -> Answer {
+    return [sentence, may_pass = refusal_may_pass(node_, is_switchover)] {
+      return json_text(nlohmann::json{{"error", sentence}, {"may_pass", may_pass}});
+    };
+  };
   if (command == "restore-record" || command == "revive") {
     return later(admin::restoring_json, node_.restore_record(command == "revive"));
   }
   const bool switches = command == "switchover" || command == "confirmed-switchover";
   if (auto refusal = switches ? node_.request_switchover(command != "switchover") : std::nullopt) {
-    throw Error(*refusal);
+    return refuse(*refusal, /*is_switchover=*/true);
   }
   if (switches || command == "last-switchover") {
     return later(admin::switchover_json, node_.switchover());
@@ -296,7 +315,8 @@ Answer Loop::answer(const std::string& command) {
   std::optional<replica::DeployOrder> deploy = admin::deploy_order_in(command);
   if (deploy && deploy->is_restart && deploy->release.command.empty())
     deploy->release = environment_.guests().whole_release();
-  if (auto refusal = deploy ? node_.request_deploy(*deploy) : std::nullopt) throw Error(*refusal);
+  if (auto refusal = deploy ? node_.request_deploy(*deploy) : std::nullopt)
+    return refuse(*refusal, /*is_switchover=*/false);
   if (deploy || command == "last-deploy") return later(admin::deploy_json, node_.deploy());
   if (command == "history") return later(admin::history_json, node_.history());
   if (command == "miscompares") return later(admin::miscompares_json, node_.miscompares());
