@@ -59,6 +59,11 @@ void Guest::plan_step() {
   step_at_ += world_.overload->time_for(host_, batch.packet_count);
 }
 
+static bool lags(const World& world, const Host& host, Time now) {
+  return world.scenario.writers == Writers::kLag && world.oracle->primary() == &host &&
+         now.time_since_epoch() / 20ms % 2 == 0;
+}
+
 Time Guest::next_step() const { return std::max(step_at_, hung_until_); }
 
 void Guest::step() {
@@ -127,7 +132,7 @@ void Guest::run_batch(const wire::Batch& batch) {
     take_packet(input_.front());
     input_.pop_front();
   }
-  Time next_timer = kNever;
+  Time next_timer = lags(world_, host_, habits_.now) ? habits_.now + 5ms : kNever;
   for (Connection& connection : memory.connections) {
     if (connection.incarnation != 0) finish_batch_for(connection);
   }
@@ -271,6 +276,7 @@ void Guest::serve(Connection& connection) {
   if (handles_fault() || connection.has_hung ||
       (connection.awaits_room && !wake_writer(connection)))
     return;
+  if (lags(world_, host_, habits_.now)) return;
   Books& books = memory_->books;
   uint32_t entries = books.entries;
   connection.conversation.serve(connection.tcp, books, habits_,
@@ -304,8 +310,9 @@ bool Guest::wake_writer(Connection& connection) {
   const Conversation& conversation = connection.conversation;
   const bool twin_answers = conversation.answered_bytes < conversation.outcome.head.answer_bytes &&
                             tcp.highest == tcp.written_end() && tcp.highest < tcp.peer_window_end;
-  if (races || !twin_answers || world_.oracle->primary() != &host_ ||
-      !world_.oracle->is_protected() || std::exchange(world_.some_writer_has_hung, true)) {
+  if (world_.scenario.writers < Writers::kOneHangs || !twin_answers ||
+      world_.oracle->primary() != &host_ || !world_.oracle->is_protected() ||
+      std::exchange(world_.some_writer_has_hung, true)) {
     return true;
   }
   world_.count("writers that hung");

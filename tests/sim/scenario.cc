@@ -202,7 +202,7 @@ void Scenario::overload(Random& random, Script& script) {
 bool Scenario::must_agree() const {
   return weather == Weather::kCalm && !nondeterministic && !clients_lose_packets() &&
          duplicate_percent == 0 && !hostile && !macs_change && drift_magnified == 1 && !deploys &&
-         writers != Writers::kRace;
+         writers != Writers::kRace && writers != Writers::kLag;
 }
 
 }  // namespace abreast::sim

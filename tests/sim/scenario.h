@@ -60,6 +60,7 @@ enum class Ailment {
 // Of a server with a thread for each connection, which sleeps while its send buffer is full.
 enum class Writers {
   kRace,                    // twins wake at different ACKs
+  kLag,                     // the primary's get a processor for only half of the time
   kOneHangs,                // as it wakes, on the primary alone
   kOneHangsWithoutArbiter,  // which neither replica then reaches for a while
 };
@@ -72,7 +73,8 @@ inline constexpr std::array kStrainNames = {"a full network",    "one guest craw
 inline constexpr std::array kAilmentNames = {
     "a card fails",     "loss",    "bit errors", "a slow card", "a stutter",    "a crawl",
     "a starved copier", "a pause", "deafness",   "muteness",    "a failed disk"};
-inline constexpr std::array kWritersNames = {"race", "one hangs", "one hangs without the arbiter"};
+inline constexpr std::array kWritersNames = {"race", "lag", "one hangs",
+                                             "one hangs without the arbiter"};
 inline const auto& names_of(Writers /*any*/) { return kWritersNames; }
 inline const auto& names_of(Weather /*any*/) { return kWeatherNames; }
 inline const auto& names_of(Strain /*any*/) { return kStrainNames; }

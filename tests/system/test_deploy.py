@@ -14,7 +14,7 @@ from lab.layout import built
 from lab.single_faults import wait_steady
 from lab.state import State
 from support import CARDS, obliging, own_bugs
-from support.faults import FaultTest
+from support.faults import LEASE_RUNS_OUT_S, FaultTest
 from support.obliging import ask
 from test_redis import Connection
 from test_upkeep import change_settings
@@ -208,7 +208,7 @@ class Authorizer(DeployTest):
         lab = self.start_lab()
         lab.kill("b")
         lab.fault("pause k")
-        lab.wait_for("a pause", lambda status: not status["serving"])
+        time.sleep(LEASE_RUNS_OUT_S)
         self.assert_rolled_back(lab.deploy(self.authorizer("new"), *PATIENT), "is not serving")
         with ThreadPoolExecutor() as pool:
             deploy = pool.submit(self.deploy, lab, self.authorizer("new"))
@@ -387,7 +387,9 @@ class StoringServer(DeployTest):
             self.assert_rolled_back(deploy.result(), "exited with status 3")
 
     def test_a_build_that_is_ready_before_it_fails_to_load_is_rolled_back(self):
-        loading = "tell('READY=1'); [os.fstat(5) for _ in range(50_000)]; os._exit(3)"
+        # By the clock, since a trial waits only a second for a build that is never idle, however slow the machine.
+        loading = "tell('READY=1'); end = time.monotonic() + 0.3\nwhile time.monotonic() < end: os.fstat(5)\n"
+        loading += "os._exit(3)"
         self.assert_rolled_back(self.lab.deploy(storing(loading), *PATIENT), "exited with status 3")
         self.assert_ledger_is_kept()
 

@@ -146,7 +146,8 @@ class Refusal(SystemTest):
         lab = self.start_lab(guest=[FILE_SERVER])
         connection = self.connect(lab, port=7000)
         self.assertEqual(self.ask(connection, "fork"), "ENOSYS")
-        for status in (lab.status(), lab.kill("primary")):
+        # A guest publishes what it has refused just after its answers.
+        for status in (lab.wait_for("the refusal", lambda now: now["refused_calls"]), lab.kill("primary")):
             self.assertEqual([refused["call"] for refused in status["refused_calls"]], ["fork"])
         self.assertEqual(self.ask(connection, "crc 123456789"), "3421780262")
 

@@ -192,6 +192,12 @@ void Checkpointer::abandon() {
   if (guest_.parked()) resume_guest();
 }
 
+void Checkpointer::go_on() {
+  ABREAST_CHECK(cut_.last != 0 && awaits_confirmation());
+  cut_.last = 0;
+  resume_guest();
+}
+
 void Checkpointer::on_captured() {
   capturing_ = false;
   if (cut_.last == 0) resume_guest();

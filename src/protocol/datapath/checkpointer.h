@@ -55,8 +55,14 @@ class Checkpointer {
   // The backup installs the next one, if it sees no sign of a hang.
   void bring_twin_into_step() { requested_ = is_out_of_step_ = true; }
   bool wants_cut() const { return step_ == Step::kReady; }
-  // After the `last` one the guest stays parked, until abandon().
+  // After the `last` one the guest stays parked, until abandon() or go_on().
   void cut(const wire::Batch& batch, bool last);
+  // The latest cut has been captured, and the backup has yet to confirm it.
+  bool awaits_confirmation() const {
+    return step_ != Step::kParking && !capturing_ && last_confirmed_ < last_cut_;
+  }
+  // Makes a `last` cut that awaits its confirmation an ordinary one.
+  void go_on();
   void on_miscompares(uint64_t count) { twins_rest_.on_miscompares(count, clocks_.now); }
   // For the next cut.
   void allow_rest(bool is_allowed) { allows_rest_ = is_allowed; }

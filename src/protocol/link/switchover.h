@@ -7,6 +7,8 @@
 //   swap     the backup releases all that it holds, withdraws, and exchanges the record's places
 //   promote  each takes the other's role on the same link. The images are equal, so none is sent
 //
+// If the backup suspects a hang at that cut, the primary runs on, and both ask anew.
+//
 // Frames that still reach the old primary are relayed to the new one. If anything fails on the way,
 // the usual rules apply: one or the other wins the next epoch alone.
 #pragma once

@@ -87,14 +87,24 @@ bool Backup::on_message(const Message& message) {
     keep_disk();
     return true;
   }
-  if (!paused()) return on_stream(message);
   const auto* demoted = std::get_if<Demoted>(&message.body);
+  if (paused() && !primary_is_demoted() && demoted == nullptr) end_pause();
+  if (!paused()) return on_stream(message);
   if (demoted == nullptr || primary_is_demoted() || installer_.last_cut() != installer_.confirmed())
     return false;
   switchover_phase_ = SwitchoverPhase::kDemoted;
   demoted_ = *demoted;
   demoted_at_ = replica_.clocks.now;
   return true;
+}
+
+// The primary has run on from its last cut, and will make another.
+void Backup::end_pause() {
+  switchover_phase_ = SwitchoverPhase::kNone;
+  replica_.switchover.ask(replica_.clocks.now);
+  const bool has_installed =
+      installer_.last_cut() == installer_.confirmed() && !installer_.installing();
+  if (has_installed && guest_runs()) guest_.resume();
 }
 
 bool Backup::on_input(const Input& input) {

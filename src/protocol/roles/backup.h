@@ -78,6 +78,7 @@ class Backup : public Role, private lockstep::Outlet {
   bool on_input(const Input& input);
   void go_on_comparing();
   bool on_stream(const Message& message);
+  void end_pause();
   bool on_checkpoint_part(const Message& message);
   Time report_progress();
   Time release_output();

@@ -4,7 +4,7 @@
 namespace abreast::replica {
 
 // Each follows the one before, and kNone follows any. A primary that has switched over begins at
-// kEnrolled.
+// kEnrolled, and one that calls a pause off goes back to that.
 enum class PartnerStage {
   kNone,
   kGreeting,   // it has been welcomed
@@ -18,7 +18,8 @@ enum class PartnerStage {
 };
 
 constexpr bool may_follow(PartnerStage next, PartnerStage last) {
-  return next == PartnerStage::kNone || static_cast<int>(next) == static_cast<int>(last) + 1;
+  return next == PartnerStage::kNone || static_cast<int>(next) == static_cast<int>(last) + 1 ||
+         (next == PartnerStage::kEnrolled && last == PartnerStage::kPaused);
 }
 
 }  // namespace abreast::replica

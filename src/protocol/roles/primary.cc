@@ -82,6 +82,7 @@ Time Primary::advance() {
   examine();
   replica_.pacer.set_queueing(controller_.paced_queueing());
   if (checkpointer_) replica_.environment.throttle_resync(resync_throttle());
+  run_on_if_suspected();
   const Time next_deploy_step = keep_deploy();
   if (successor()) return clocks.now;
   // No change of the pair is acted on until the old build is back, if that is still needed.
@@ -390,6 +391,26 @@ void Primary::cut() {
   // Or the timers of a server that is being held would write as much again, for no client's gain.
   const bool is_held = controller_.takes_turns() && is_pushed_back() && batcher_.empty();
   issue_batch(wire::Batch::kCut, is_held ? Batcher::Brings::kNoTime : Batcher::Brings::kAll);
+}
+
+// A switchover or a deploy keeps the guest at its cut, where a thread may be amid a request that
+// its twin has answered. Only by running on can it show that it has not hung, so they cut again.
+void Primary::run_on_if_suspected() {
+  // A guest that is behind at every cut is taken over from, which changes the primary too.
+  constexpr int kMostPausesCalledOff = 20;
+  if (!suspicion_.is_voiced() || !checkpointer_) [[likely]]
+    return;
+  if (stage_ == PartnerStage::kPaused && checkpointer_->awaits_confirmation() &&
+      pauses_called_off_ < kMostPausesCalledOff) {
+    ++pauses_called_off_;
+    enter(PartnerStage::kEnrolled);
+    checkpointer_->go_on();
+    replica_.switchover.ask(replica_.clocks.now);
+  } else if (deploy_.stage == Deploy::Stage::kSettling && deploy_.is_captured &&
+             checkpointer_->last_confirmed() < checkpointer_->last_cut()) {
+    let_guest_go();  // which discards the new build
+    prepare_deploy();
+  }
 }
 
 // A backup that hears the clients must be told what was streamed. And a short timeout for the guest

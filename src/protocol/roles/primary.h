@@ -83,6 +83,7 @@ class Primary : public Role {
   Time keep_checkpoints();
   bool wants_cut() const;
   void cut();
+  void run_on_if_suspected();
   bool twin_may_rest() const;
   bool twin_rests() const { return checkpointer_ && checkpointer_->twin_rests(); }
 
@@ -137,6 +138,7 @@ class Primary : public Role {
   std::optional<std::string> hindrance_to_deploy() const;
   void offer_release();
   void on_release_answer(const ReleaseAnswer& answer);
+  void prepare_deploy();
   void cut_for_deploy();
   void note_cut_for_deploy();
   void begin_trial();
@@ -290,6 +292,7 @@ class Primary : public Role {
   bool is_proven_well_ = false;
   Stall stall_ = Stall::kNone;
   Suspicion suspicion_;
+  int pauses_called_off_ = 0;
   uint64_t miscompares_ = 0;
   Tenure backups_tenure_ = Tenure::kWelcome;
   // Until the last frame that this machine released has left it, a joiner gets no lease.

@@ -46,21 +46,23 @@ std::optional<std::string> Primary::request_deploy(const DeployOrder& order) {
   if (!peer_ && !saves_alone() && !(order.is_restart && replica_.settings.mode == Mode::kSolo))
     return "With neither a backup nor storage, there would be no checkpoint to roll back to.";
   deploy_ = {};
-  deploy_.stage = Stage::kPreparing;
   deploy_.order = order;
   deploy_.order.release.id = random_number(replica_.environment) | 1;
   deploy_.epoch = session_.record().epoch;
   deploy_.has_backup = peer_.has_value();
   deploy_.began_at = replica_.clocks.now;
   replica_.follower.forget();
-  if (order.rehearsed_signal != 0) {
-    cut_for_deploy();
-    return std::nullopt;
-  }
-  replica_.environment.prepare_next_guest(
-      {.release = deploy_.order.release, .is_heir = true, .drops_store = order.drops_store});
-  replica_.environment.log("A deploy begins.");
+  prepare_deploy();
+  if (order.rehearsed_signal == 0) replica_.environment.log("A deploy begins.");
   return std::nullopt;
+}
+
+void Primary::prepare_deploy() {
+  const DeployOrder& order = deploy_.order;
+  if (order.rehearsed_signal != 0) return cut_for_deploy();
+  deploy_.stage = Stage::kPreparing;
+  replica_.environment.prepare_next_guest(
+      {.release = order.release, .is_heir = true, .drops_store = order.drops_store});
 }
 
 // Says when to call again at the latest.
