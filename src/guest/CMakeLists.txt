@@ -62,6 +62,7 @@ add_library(abreast-guest SHARED
   succession/descriptor_store.cc succession/memory_files.cc succession/notify_socket.cc
   succession/succession.cc
   calls/dispatch.cc calls/filesystem.cc calls/fork.cc calls/interposed.cc calls/memory.cc calls/process.cc
+  calls/signal_stacks.cc
   calls/residence.cc calls/scheduling.cc calls/sockets.cc calls/time.cc)
 target_sources(abreast-guest PRIVATE
   core/format.cc core/low_window.cc filesystem/short_cuts_file.cc

@@ -4,9 +4,11 @@
 #include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/signalfd.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cfenv>
@@ -255,6 +257,31 @@ void check_stack_guards() {
   }).join();
 }
 
+// Linux leaves a handler 4 KiB of the classic SIGSTKSZ, even beside AVX-512.
+void check_a_small_stack_is_not_overrun() {
+  constexpr size_t kStackBytes = 8 << 10;
+  static int times_on_stack = 0;
+  handle(
+      SIGUSR1,
+      [](int, siginfo_t*, void*) {
+        std::array<volatile char, 4 << 10> used = {};
+        stack_t now{};
+        syscall(SYS_sigaltstack, nullptr, &now);
+        times_on_stack += used[0] + (now.ss_flags == SS_ONSTACK && now.ss_size == kStackBytes);
+      },
+      SA_ONSTACK);
+  for (int round = 1; round <= 3; ++round) {
+    std::jthread([] {
+      std::vector<char> memory(4 * kStackBytes, 1);
+      const auto top = memory.end() - kStackBytes;
+      const stack_t stack = {.ss_sp = &*top, .ss_size = kStackBytes};
+      ABREAST_CHECK(syscall(SYS_sigaltstack, &stack, nullptr) == 0 && raise(SIGUSR1) == 0);
+      ABREAST_CHECK(std::all_of(memory.begin(), top, [](char byte) { return byte == 1; }));
+    }).join();
+    ABREAST_CHECK(times_on_stack == round);
+  }
+}
+
 }  // namespace
 
 int main(int argument_count, char**) {
@@ -267,5 +294,6 @@ int main(int argument_count, char**) {
   check_posix_timers();
   check_protection();
   check_stack_guards();
+  check_a_small_stack_is_not_overrun();
   std::puts("all is well");
 }

@@ -11,6 +11,7 @@
 #include "guest/calls/processes/own_id.h"
 #include "guest/calls/residence.h"
 #include "guest/calls/scheduling.h"
+#include "guest/calls/signal_stacks.h"
 #include "guest/calls/sockets.h"
 #include "guest/calls/time.h"
 #include "guest/core/entropy.h"
@@ -236,10 +237,11 @@ long dispatch(Frame& frame) {
                   static_cast<uintptr_t>(arguments[4])});
     case SYS_exit:
       set_blocked_signals(UINT64_MAX);  // or the process's signals could end with the thread
+      unmap_stand_in();
       return call(sys_exit, arguments);
     case SYS_sigaltstack:
-      return sys_sigaltstack(at[REG_RSP], reinterpret_cast<const stack_t*>(arguments[0]),
-                             reinterpret_cast<stack_t*>(arguments[1]));
+      return serve_sigaltstack(at[REG_RSP], reinterpret_cast<const stack_t*>(arguments[0]),
+                               reinterpret_cast<stack_t*>(arguments[1]));
     case SYS_gettid:
       return running_thread->id;
     case SYS_getpid:

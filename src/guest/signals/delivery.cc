@@ -155,7 +155,7 @@ Frame* leave_frame(Frame& frame, long result) {
 }
 
 uintptr_t stack_for_handler(int signal, uintptr_t stack_pointer) {
-  const stack_t& stack = interrupted_thread().signals.alternate_stack;
+  const stack_t stack = interrupted_thread().signals.handlers_stack();
   bool moves = (action_for(signal).flags & SA_ONSTACK) != 0 && stack.ss_size > 0 &&
                !is_on_alternate_stack(stack_pointer);
   return moves ? reinterpret_cast<uintptr_t>(stack.ss_sp) + stack.ss_size : stack_pointer;

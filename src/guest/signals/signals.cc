@@ -158,7 +158,7 @@ void block_signals_for_call(const uint64_t* mask) {
 }
 
 bool is_on_alternate_stack(uintptr_t stack_pointer) {
-  const stack_t& stack = interrupted_thread().signals.alternate_stack;
+  const stack_t stack = interrupted_thread().signals.handlers_stack();
   return stack_pointer - reinterpret_cast<uintptr_t>(stack.ss_sp) < stack.ss_size;
 }
 

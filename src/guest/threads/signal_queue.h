@@ -43,6 +43,20 @@ class SignalQueue {
 };
 
 struct ThreadSignals {
+  // A handler's frames take up to 6.5 KiB here. This leaves it the 6.5 KiB that Linux leaves of the
+  // classic SIGSTKSZ on any processor.
+  static constexpr size_t kLeastUsableStackBytes = 13 << 10;
+  static constexpr size_t kStandInBytes = 32 << 10;
+
+  static bool is_too_small(const stack_t& stack) {
+    return (stack.ss_flags & SS_DISABLE) == 0 && stack.ss_size < kLeastUsableStackBytes;
+  }
+  // Where a handler with SA_ONSTACK runs.
+  stack_t handlers_stack() const {
+    if (!is_too_small(alternate_stack)) return alternate_stack;
+    return {reinterpret_cast<void*>(stand_in), 0, kStandInBytes};
+  }
+
   // Among its own and the whole process's.
   uint64_t waiting() const { return pending.signals() | this_process().pending_signals->signals(); }
   uint64_t due() const { return waiting() & ~blocked; }
@@ -52,7 +66,8 @@ struct ThreadSignals {
   uint64_t blocked = 0;
   std::optional<uint64_t> blocked_after_call;  // during a call that has a mask of its own
   SignalQueue pending;
-  stack_t alternate_stack = {.ss_flags = SS_DISABLE};
+  stack_t alternate_stack = {.ss_flags = SS_DISABLE};  // as the server has given it
+  uintptr_t stand_in = 0;                              // see calls/signal_stacks.h
 };
 
 }  // namespace abreast::guest

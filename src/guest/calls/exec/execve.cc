@@ -42,6 +42,7 @@ void reset_thread(std::string_view programs_name) {
   thread.cleared_at_exit = nullptr;
   thread.id = this_process().first_id;
   thread.signals.alternate_stack = {.ss_flags = SS_DISABLE};
+  thread.signals.stand_in = 0;
   thread.settings.name = {};
   programs_name.copy(thread.settings.name.data(), thread.settings.name.size() - 1);
   set_local_storage(0);
