@@ -177,8 +177,7 @@ class Settlement(VolumeTest):
             for _ in range(2):
                 wait_steady(lab)
                 least = len(told) + 1000
-                status = lab.wait_for("approvals", lambda _: len(told) > least, phase_s)
-                self.assertGreater(status["miscompares_total"], 0)
+                lab.wait_for("approvals", lambda now: len(told) > least and now["miscompares_total"] > 0, phase_s)
                 for machine in "abc":
                     known = "".join(told)
                     copies.append(self.copy_from(machine))

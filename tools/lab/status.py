@@ -28,8 +28,9 @@ def ask_machines(state, enough=lambda answers: False, keepers_too=False):
             pending[connection.fileno()] = machine, connection, bytearray()
             poller.register(connection, select.POLLIN)
     deadline = time.monotonic() + ANSWER_TIMEOUT_S
-    while pending and not enough(answers) and (left_s := deadline - time.monotonic()) > 0:
-        for descriptor, _ in poller.poll(left_s * 1000):
+    # What has come is read even after the deadline, since it may be this process that was held up.
+    while pending and not enough(answers) and (ready := poller.poll(max(0, deadline - time.monotonic()) * 1000)):
+        for descriptor, _ in ready:
             machine, connection, text = pending[descriptor]
             try:
                 if more := connection.recv(65536):
