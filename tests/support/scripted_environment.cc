@@ -74,7 +74,8 @@ void ScriptedEnvironment::step_link(ScriptedEnvironment* other) {
     node_->on_link_up();
     other->node().on_link_up();
   }
-  while (!failure && !control_held && !control_.empty()) node_->on_message(take_front(control_));
+  while (!failure && !control_held && !control_.empty() && control_.front().first <= now_)
+    node_->on_message(take_front(control_).second);
   while (!failure && !reports_held && !reports_.empty()) node_->on_message(take_front(reports_));
   while (!failure && !stream_held && !stream_.empty()) node_->on_message(take_front(stream_));
   if (!control_held && std::exchange(peer_hung_up_, false)) node_->on_link_down("it hung up");
@@ -231,7 +232,9 @@ void ScriptedEnvironment::send(replica::Channel channel, std::initializer_list<B
       (!peer_->frozen || peer_->kernel_runs)) {
     ++acknowledged_;
   }
-  (channel == replica::Channel::kControl ? peer_->control_ : peer_->stream_).push_back(bytes);
+  if (channel != replica::Channel::kControl) return peer_->stream_.push_back(bytes);
+  const Duration delay = peer_->control_delay;
+  peer_->control_.emplace_back(delay == Duration{} ? Time::min() : peer_->now_ + delay, bytes);
 }
 
 void ScriptedEnvironment::capture_image(uint64_t checkpoint) {

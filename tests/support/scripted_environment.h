@@ -60,6 +60,7 @@ class ScriptedEnvironment : public replica::Environment {
   bool keeper_cut = false;    // both ways, between this machine and the keeper
   bool promise_held = false;  // on its way to the disk
   bool tail_held = false;     // on its way to the keeper
+  Duration control_delay{};   // towards this machine
   bool tail_grows = true;     // into a whole log, when asked to
   std::optional<Duration> guest_ran;
   std::optional<ScriptedArbiter> stray_arbiter;    // it answers in place of the pair's
@@ -220,7 +221,7 @@ class ScriptedEnvironment : public replica::Environment {
   bool dialling_ = false;
   std::vector<uint64_t> questions_;
   bool peer_hung_up_ = false;
-  std::deque<Buffer> control_;
+  std::deque<std::pair<Time, Buffer>> control_;  // with when each is due
   std::deque<Buffer> stream_;
   std::deque<Buffer> reports_;  // that are held
   std::deque<std::pair<uint64_t, EchoGuest::Image>> images_;

@@ -335,6 +335,12 @@ void Triage::examine_primary(const std::optional<Symptoms>& symptoms) {
   } else if (!verdict_since_) {
     verdict_since_ = clocks_.now;
   }
+  // Where the way to the third seat has the link's queue too, a joiner's would. So that is as good
+  // as a try of another backup, whose join would have had to pass this queue.
+  const bool has_own_link_queue =
+      verdict_since_ && symptoms->link_queueing >= tuning::kThrottleResyncAt &&
+      symptoms->third_seats_queueing >= std::max(tuning::kCongestedAt, symptoms->link_queueing / 2);
+  if (has_own_link_queue && symptoms->has_warm_spare) on_trying_without({});
   Health found = symptoms ? guests_health(*symptoms) : Health::kHealthy;
   if (symptoms && found == Health::kHealthy) found = machines_health(*symptoms);
 

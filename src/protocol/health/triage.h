@@ -69,6 +69,7 @@ class Triage {
     std::optional<Time> pings_unanswered_since;
     std::optional<Cause> backup_must_go;
     Duration link_queueing{};
+    Duration third_seats_queueing{};
     bool has_warm_spare = false;
     std::string_view backup;  // its name
   };

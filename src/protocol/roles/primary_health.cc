@@ -311,6 +311,12 @@ bool Primary::awaits_probes() const {
 
 std::optional<Triage::Symptoms> Primary::symptoms() const {
   if (!session_.record().backup || !checkpointer_) return std::nullopt;
+  Duration third_seats_queueing{};
+  for (const OtherSeat& seat : replica_.seats.others()) {
+    const Acquaintance* one = replica_.seats.table().acquaintances.with_id(seat.id);
+    if (one != nullptr && seat.name != session_.record().backup->name)
+      third_seats_queueing = one->queueing();
+  }
   return Triage::Symptoms{
       .guest_stuck_for = deploy_.trial
                              ? deploy_.trial->old_guest_stuck_for()
@@ -337,6 +343,7 @@ std::optional<Triage::Symptoms> Primary::symptoms() const {
       .pings_unanswered_since = replica_.health.echo_probe.primary_unanswered_since(),
       .backup_must_go = controller_.backup_must_go(),
       .link_queueing = peer_->round_trip().queueing(),
+      .third_seats_queueing = third_seats_queueing,
       .has_warm_spare = replica_.has_warm_spare,
       .backup = session_.record().backup->name};
 }

@@ -325,6 +325,45 @@ TEST_F(SlowImage, SlowCardIsNoProtectionUntilItIsFastAgain) {
   EXPECT_TRUE(pair.run_until_protected());
 }
 
+struct SlowLink : SlowImage {
+  void SetUp() override {
+    SlowImage::SetUp();
+    b().spare = Warmth::kWarm;
+    pair.run(100ms);
+    a().control_delay = 40ms;
+  }
+  // Each seat's word to the primary waits so long in a queue.
+  std::string winner_behind(Duration queue) {
+    std::deque<std::deque<Buffer>> queued(queue / 1ms);
+    const uint64_t first = epoch();
+    b().image_held = true;
+    send("?");
+    for (const Time end = pair.now() + 2s; epoch() == first && pair.now() < end; pair.run(1ms)) {
+      queued.push_back(std::move(a().words_in));
+      a().words_in = std::move(queued.front());
+      queued.pop_front();
+    }
+    return epoch() == first ? "nobody" : pair.arbiter.record().primary.name;
+  }
+};
+
+TEST_F(SlowLink, PrimaryWhoseWayToTheThirdSeatIsQueuedTooYields) {
+  EXPECT_EQ(winner_behind(50ms), "B");
+}
+
+TEST_F(SlowLink, ButNotIfThatWayIsPrompt) { EXPECT_EQ(winner_behind(0ms), "A"); }
+
+TEST_F(SlowLink, NorIfOnlyTheThirdSeatIsLate) {
+  a().control_delay = {};
+  EXPECT_EQ(winner_behind(50ms), "A");
+}
+
+TEST_F(SlowLink, NorWithoutASpareToTakeItsPlace) {
+  b().spare = Warmth::kNone;
+  pair.run(4s);
+  EXPECT_EQ(winner_behind(50ms), "A");
+}
+
 // ARP passes throughout.
 struct OnlyIpIsLost : SlowImage {
   void SetUp() override {

@@ -7,6 +7,12 @@ namespace abreast::replica {
 
 constexpr Duration kCallerIsForgottenAfter = 5s;
 constexpr size_t kMaxAcquaintances = 64;
+constexpr int kRoundTripsInAverage = 16;
+
+// An echo also waits for the other's next word.
+Duration Acquaintance::queueing() const {
+  return std::max(round_trip - least_round_trip - kWordEvery / 2, Duration{});
+}
 
 void Acquaintances::begin_life(uint64_t life) {
   life_ = life;
@@ -40,7 +46,12 @@ Acquaintances::News Acquaintances::on_word(Word word, bool is_understood) {
   if (!hears_us || !is_understood || reached_at < one.reached_at || reached_at > clocks_.now)
     return is_new_life ? News::kNewLife : News::kNothing;
   round_ = std::max(round_, word.heard.round + 1);
-  if (std::exchange(one.reached_at, reached_at) < reached_at) one.heard_at = clocks_.awake;
+  if (std::exchange(one.reached_at, reached_at) < reached_at) {
+    one.heard_at = clocks_.awake;
+    const Duration round_trip = std::min(clocks_.now - reached_at, kSeatIsSilentAfter);
+    one.round_trip += (round_trip - one.round_trip) / kRoundTripsInAverage;
+    one.least_round_trip = std::min(one.least_round_trip, round_trip);
+  }
   if (!one.word || one.word->stance.claim.claimant != word.stance.claim.claimant) {
     one.claiming_since = clocks_.awake;
     one.claim_heard_at = clocks_.now;

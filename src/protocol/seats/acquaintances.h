@@ -14,6 +14,9 @@ inline constexpr Duration kWordEvery = 20ms;
 inline constexpr Duration kSeatIsSilentAfter = 200ms;  // longer than a hiccup
 
 struct Acquaintance {
+  // How long words have lately spent in queues, there and back. Right to half of kWordEvery.
+  Duration queueing() const;
+
   std::optional<Word> word;       // the last that counted, since this process began
   Time heard_at{};                // by the awake clock: when that came, or this entry was made
   Time reached_at = Time::min();  // when the word that it echoes was sent
@@ -25,6 +28,8 @@ struct Acquaintance {
   // Set by its first word that was not undecided: a commit that this machine may have confirmed
   // before its start, and forgotten. A living replica's floor says just which have been cleared.
   std::optional<store::Position> first_commit;
+  Duration round_trip{};  // from a word to its echo, on average
+  Duration least_round_trip = kSeatIsSilentAfter;
 };
 
 class Acquaintances {
