@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/fleet_revival.h"
 #include "daemon/loop/arbiter.h"
+#include "protocol/membership/history.h"
 #include "protocol/membership/revival.h"
 
 namespace abreast::cli {
@@ -161,6 +162,12 @@ bool restore_from_disks(const config::Config& config, const Options& options) {
   return true;
 }
 
+bool has_revived_since(const config::Config& config, const nlohmann::json& earlier) {
+  const nlohmann::json status = ask(config, "status");
+  return status["epoch"] > earlier["epoch"] && status["primary"] == status["machine"] &&
+         status["reason"] == replica::kRevivedReason;
+}
+
 void restore_record(Target target, const Options& options) {
   config::Config config = target.load();
   const nlohmann::json status = ask(config, "status");
@@ -179,8 +186,7 @@ void restore_record(Target target, const Options& options) {
   const bool has_no_state = status["role"] == "spare" || status["role"] == "keeper";
   if (has_no_state && !config.in_fleet() && restore_from_disks(config, options)) return;
   if (status["record_lost"] == true) refuse_if_rival_lives(config, /*revives=*/false);
-  std::string command = "restore-record";
-  nlohmann::json answer = ask(config, command);
+  nlohmann::json answer = ask(config, "restore-record");
   if (answer["restoring"] == false && answer["may_be_stale"] == false) {
     if (has_no_state) throw Error("This machine has no record that the arbiter lacks.");
     if (!daemon::read_record(config).record) {
@@ -191,8 +197,9 @@ void restore_record(Target target, const Options& options) {
     fmt::print("etcd has the record of {}, so there is nothing to restore.\n", config.service.name);
     return;
   }
-  for (Time deadline = Clock::now() + 5s;; answer = ask(config, command)) {
-    if (answer["may_be_stale"] == true) {
+  bool is_reviving = false;
+  for (Time deadline = Clock::now() + 5s;; answer = ask(config, "restore-record")) {
+    if (answer["may_be_stale"] == true && !is_reviving) {
       if (!options.revive) throw Error(kMayBeStale);
       refuse_if_rival_lives(config, /*revives=*/true);
       if (!options.confirmed) {
@@ -200,13 +207,17 @@ void restore_record(Target target, const Options& options) {
         // A replica may have woken while the operator was thinking.
         refuse_if_rival_lives(config, /*revives=*/true);
       }
-      command = "revive";
+      is_reviving = true;
       deadline = Clock::now() + 5s;
-    } else if (answer["restoring"] == false) {
-      return;
-    } else if (Clock::now() > deadline) {
-      throw Error("The arbiter did not take the record.");
     }
+    if (answer["may_be_stale"] == true) {
+      // It looks so again while it seats the others. A second revival would drop the first's
+      // resets.
+      if (has_revived_since(config, status)) return;
+      answer = ask(config, "revive");
+    }
+    if (answer["restoring"] == false && answer["may_be_stale"] == false) return;
+    if (Clock::now() > deadline) throw Error("The arbiter did not take the record.");
     std::this_thread::sleep_for(50ms);
   }
 }
