@@ -89,7 +89,10 @@ class Nat(MiddleboxTest):
     def test_and_another_clients_vanishing(self):
         lab = self.start_behind_a_nat()
         tills = self.forgotten_tills(lab)
-        self.dial(lab, "clients").sendall(b"1 0.3\n")
+        vanishing = self.dial(lab, "clients")
+        # So that the answer goes unacknowledged, however long the next rule takes.
+        self.filter(lab, "clients", "input", "tcp flags & psh != 0 drop")
+        vanishing.sendall(b"1 0.3\n")
         self.filter(lab, "clients", "input", "ip protocol tcp drop")
         time.sleep(3)
         self.assertRegex(lab.run_on("r1", ["nstat", "-asz", "TcpOutRsts"]).stdout, r"Rsts +[1-9]")
