@@ -1,0 +1,40 @@
+# Chance failures of the system tests from `test_m` on
+
+The gate failed one or two tests by chance in most runs. So all system tests were run over and over, two or three to a core, and the suspects also with 30% of each core stolen. Each failure was traced. Two were faults of the product.
+
+## A primary whose own link was slow put its sound backup out
+
+**How it showed.** `test_the_primarys_link_is_so_slow_that_the_verdict_comes_late` failed 6 of 10 runs on a crowded machine, and took 4.6 to 6 s of its 10 on a quiet one.
+
+**Cause.** The primary was tried last, after a second backup. But that one had to join over the same 10 Mbit/s, beside a keeper's tail. The pair of the other two came after 5 to 16 s, and in one run not within 40.
+The test passed only if the join ended before any keeper had its first commit. Until then the guest is held. Afterwards it writes, and a throttled resync may never catch up.
+
+| option | result |
+|---|---|
+| More cores. We first took it for starvation | Worse: 3 of 4 failed on 14 cores, where a keeper got its commit sooner. |
+| A longer wait | Less strict, and 40 s were not enough either. |
+| Always try the primary first | The same trouble, whenever the slow link is the backup's. Not built. |
+| **Try it first if its words to the third seat wait in a queue too** | 12 of 12 on the crowded machine: 1.4 to 2.8 s, and once 7.8. |
+
+Each word echoes the time of the other's last, so the round trip was already there. Behind that link it shows 29 to 35 ms of queueing, against 31 to 46 for heartbeats. It counts only beside a warm spare, and once the pair must part anyway.
+Our first version only declared the primary's health, and in 4 of 7 runs the primary still won the record. It now counts the evidence as a try of another backup, and so waits 300 ms for its own.
+
+`SlowLink` in [triage_test.cc](../src/protocol/roles/triage_test.cc) checks the rule on whole pairs. The simulator's words pass no queue of the link's, so there it is bounded only by the demand that the other two are tried once.
+
+**Left.** Without a warm spare, or where the evidence is missed, that primary still changes keepers for seconds. A keeper shows progress only by whole messages, and each change begins the tail anew.
+
+## One `restore-record --revive` could revive twice
+
+**How it showed.** An idle client got no reset. The log had a takeover, and 64 ms later "Starting over".
+
+**Cause.** The command repeated its order every 50 ms until none was needed. A revived replica that has just seated another, and has yet to hear it, looks as if one were. The second revival dropped the resets that the first was still holding.
+
+**Fix.** The command now only asks, and orders again only if the replica has not been revived since it began. An operator who revives twice within that moment can still lose those resets.
+
+## Races in the tests and the lab
+
+| test | cause | now |
+|---|---|---|
+| `test_a_machine_that_was_renamed...`, and seven other places | `abreast stop` returns once no machine answers. The lab's `restart` passed over one that was still ending. | `Lab.stop_service` waits for the processes. |
+| `Settlement` | The status lacked the primary, whose counters then read 0. The lab gave up on answers after 0.5 s even if they had come, and it was itself that had been held up. | It reads what has come. The test waits for its miscompare. |
+| `test_and_another_clients_vanishing` | The client had to vanish within 0.3 s, which starting `nft` can take. | The answer is dropped from the start. |
