@@ -74,6 +74,11 @@ TEST_F(Exec, EndsTheOtherThreadsOnSeveralCores) {
   EXPECT_EQ(log_of(options), "all is well\n");
 }
 
+TEST_F(Exec, ALoaderThatIsRunByNameKeepsToASmallStackToo) {
+  expect_as_on_linux(running({"/usr/bin/env", "/lib64/ld-linux-x86-64.so.2",
+                              copy_of("exec_checks_dynamic", "first"), "then_small_stack"}));
+}
+
 TEST_F(Exec, AStaticProgramMayBeTheFirst) {
   expect_as_on_linux(checking("words", "fixed", "static"));
 }

@@ -24,6 +24,7 @@ struct ExecutedProgram {
   // What it has of the low window.
   uintptr_t low_begin = 0;
   uintptr_t low_end = 0;
+  bool is_starting = false;  // until it has set local storage, only its libc or loader runs
 };
 
 }  // namespace abreast::guest

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "guest/core/address_space.h"
 #include "guest/core/image.h"
 #include "guest/core/kernel.h"
 #include "guest/core/machine.h"
@@ -24,6 +25,9 @@ constexpr uint32_t kSubleaves = 8;
 constexpr uint32_t kVectorStateLeaf = 0xd;
 // XSAVE writes what the machine in hand has, which no trap hides. This is more than any has.
 constexpr uint32_t kVectorStateBytes = 16 << 10;
+// glibc's loader saves only the vector registers, but on whatever stack a function is first called.
+// So it must not believe the above. This holds AVX-512's, in any maker's layout.
+constexpr uint32_t kLoadersStateBytes = 3008;
 constexpr std::array<uint8_t, 2> kCpuidInstruction = {0x0f, 0xa2};
 
 using Leaf = std::array<CpuidAnswer, kSubleaves>;
@@ -135,18 +139,16 @@ constexpr size_t kSearchedWords = 64;
 // glibc offers no way to set it. It lies soon after the features that glibc does show, and just
 // before the size that it would have without XSAVEC, by which it is known.
 bool enlarge_save_area(uintptr_t features) {
-  constexpr uint64_t kEnoughBytes = 3072;  // with AVX-512, in any maker's layout
   constexpr uint64_t kAlignment = 64;
   const uint32_t state_bytes = ask_processor(kVectorStateLeaf, 0)[1];
   std::span words(reinterpret_cast<uint64_t*>(features & -alignof(uint64_t)), kSearchedWords);
   auto found = std::ranges::adjacent_find(words, [&](uint64_t size, uint32_t full_size) {
+    auto follows_from = [&](uint32_t told) { return full_size - told < 4 * kAlignment; };
     return size != 0 && size <= full_size && (size | full_size) % kAlignment == 0 &&
-           full_size - state_bytes < 4 * kAlignment;
+           (follows_from(state_bytes) || follows_from(kLoadersStateBytes));
   });
   if (found == words.end()) return false;
-  // No more, either. An executed program's loader has believed kVectorStateBytes, which would
-  // overrun a handler's or a coroutine's small stack.
-  *found = kEnoughBytes;
+  *found = kLoadersStateBytes + kAlignment;  // the last holds the other registers
   return true;
 }
 
@@ -207,6 +209,8 @@ void answer_cpuid(mcontext_t& context) {
   greg_t* registers = context.gregs;
   const CpuidAnswer* found = find_answer(registers[REG_RAX], registers[REG_RCX]);
   CpuidAnswer answer = found != nullptr ? *found : CpuidAnswer{};
+  if (found == basic_leaves[kVectorStateLeaf].data() && this_address_space().executed.is_starting)
+    answer[1] = kLoadersStateBytes;
   registers[REG_RAX] = answer[0];
   registers[REG_RBX] = answer[1];
   registers[REG_RCX] = answer[2];

@@ -107,6 +107,7 @@ long replace_program(Frame& frame, const Executable& found, const FirstStack& st
   if (loaders_bias < 0) return loaders_bias;
   const long pointer = stack.build(found, programs_bias, loaders_bias);
   if (pointer < 0) return pointer;
+  this_address_space().executed.is_starting = true;
   start_at(frame,
            found.loader.file ? loaders_bias + found.loader.header.e_entry
                              : programs_bias + found.program.header.e_entry,
@@ -146,6 +147,7 @@ long sys_arch_prctl(int operation, uintptr_t address) {
   if (address != 0 && !is_readable(reinterpret_cast<void*>(address + kCanaryOffset)))
     return refuse("arch_prctl", "the base of FS must be readable memory", EPERM);
   set_local_storage(address);
+  this_address_space().executed.is_starting = false;
   return 0;
 }
 
