@@ -25,4 +25,17 @@ A disk that is too small says `failing` until that moment, and a keeper stands i
 | A revival, a cold join | They stay in one lineage, where the writer keeps the last synced checkpoint until a later one is synced, and fails rather than make room. |
 | A keeper | It gives up an ended lineage's log when it swears to the next. That is the second copy only if the other replica's disk is already lost, which is P8's limit of a second machine. `rewind` says so before it asks. |
 
-Both unit tests of the store fail without the rule. No answer waits for any of this but for one rename of each old file, once.
+## What was run
+
+The store's two unit tests demand that the old state can still be loaded, which the old code had removed as it opened. The simulator ends no lineage, and so doesn't reach the rule.
+Once, on the real programs, the other replica's disk had 12 MiB free beside a state of 65. It kept and listed that, joined as `failing`, gave it up, and the pair was protected within 11 s of the start.
+
+A one-off run broke off 72 rewinds of a small server, each at a random moment of the command or just after it. Every time the service came back by itself, protected, with exactly the old ledger and its connection, or exactly the new.
+
+| what was killed | the old history | the new |
+|---|---|---|
+| the power of every machine and etcd | 15 | 25 |
+| the rewinding machine's | 1 | 9 |
+| the other replica's | 0 | 5 |
+| the keeper's, and the command | 1 | 4 |
+| the command alone | 3 | 9 |

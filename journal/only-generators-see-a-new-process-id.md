@@ -21,6 +21,8 @@ The number has two uses that can't both be served by one answer. To a generator 
 The caller is the return address of libc's `getpid()` or `syscall()`. The program's constants are searched once after each revival, for a text that every OpenSSL has, or for `getentropy`.
 Either number reaches the process by `kill` and in `/proc`. A server that has never forked is as it was, since 0.2.0 promised that to any generator which watches the number.
 
+Debian's PostgreSQL 15 was rewound once and then queried for 150 s, through two of its checks, with one postmaster and one epoch.
+
 ## What is left
 
 - A program with OpenSSL inside it, a static one, or a library that compares the number with one that it has kept, still sees it change. A PostgreSQL that was linked with a static OpenSSL needs `abreast restart` after a rewind.
