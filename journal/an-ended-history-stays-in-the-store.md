@@ -23,7 +23,8 @@ A disk that is too small says `failing` until that moment, and a keeper stands i
 |---|---|
 | `restore`, `create --discard-state` | They end a lineage in the same way, so the rule covers them. |
 | A revival, a cold join | They stay in one lineage, where the writer keeps the last synced checkpoint until a later one is synced, and fails rather than make room. |
-| A keeper | It gives up an ended lineage's log when it swears to the next. That is the second copy only if the other replica's disk is already lost, which is P8's limit of a second machine. `rewind` says so before it asks. |
+| A keeper | It gives up an ended lineage's log when it swears to the next. That is the second copy if the other replica's disk is lost or failing. At first we called that the limit of a second machine, and only warned. A review showed that the keeper's whole copy had already made up for the first. So `rewind` is refused unless another replica's disk reports the last cleared commit, or is off in a service that is down, and not known to be behind. `--on-one-disk` accepts the risk. `restore` has its archive. |
+| A solo service | It never has a backup, so a full disk would have waited for ever. It counts as paired. |
 
 ## What was run
 

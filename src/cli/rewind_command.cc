@@ -22,10 +22,13 @@ namespace {
 constexpr Duration kLookEvery = 50ms;
 // The machines wait for longer, so none of them begins to bring the old state back meanwhile.
 constexpr Duration kReplicasEndWithin = daemon::kRewindEndsWithin / 2;
+// A sound disk has had any commit by then.
+constexpr Duration kOtherDiskCatchesUpWithin = 10s;
 
 struct Options {
   std::string to;
   bool confirmed = false;
+  bool on_one_disk = false;
   int timeout_s = 120;
 };
 
@@ -75,18 +78,6 @@ void say_what_is_given_up(const config::Config& config, const PastState& state) 
                  ? "This machine keeps no restore points, so that can't be undone."
                  : "The present state becomes a restore point, where there is room for it. To be "
                    "sure of a way back, run `abreast save` first.");
-}
-
-// A keeper gives up its copy of the old history before it has the new.
-void warn_of_lone_disk(const config::Config& config, const replica::Record& record) {
-  if (std::ranges::any_of(record.disks, [&](const replica::Disk& disk) {
-        return disk.machine != config.machine.name;
-      })) {
-    return;
-  }
-  fmt::print(stderr,
-             "No other replica's disk has the service, so until it answers again only this machine "
-             "does.\n");
 }
 
 // One that has just won the record may not know that yet.
@@ -166,6 +157,57 @@ store::Position floor_of(const config::Config& config, const replica::Record& ol
   return floor;
 }
 
+// Those that know of `record`'s history.
+std::vector<replica::Testimony> witnesses_of(const replica::Record& record, daemon::Census census) {
+  std::vector<replica::Testimony> all = std::move(census.holders);
+  std::ranges::move(census.spares, std::back_inserter(all));
+  if (census.own) all.push_back(*census.own);
+  std::erase_if(all, [&](const replica::Testimony& each) {
+    const std::optional<replica::Record>& known = each.record ? each.record : each.latest_seen;
+    return !known || known->lineage != record.lineage;
+  });
+  return all;
+}
+
+// A machine that is off while the service is down is taken at the record's word, and its own last.
+bool another_disk_has(const store::Position& floor, const config::Config& config,
+                      const replica::Record& record, const daemon::Census& census) {
+  const std::vector<replica::Testimony> witnesses = witnesses_of(record, census);
+  return std::ranges::any_of(record.disks, [&](const replica::Disk& disk) {
+    if (disk.machine == config.machine.name) return false;
+    const auto said = std::ranges::find(witnesses, disk.machine,
+                                        [](const auto& each) { return each.witness.name; });
+    if (said != witnesses.end())
+      return said->last_commit != store::Position{} && said->last_commit >= floor;
+    if (living_replica(census, record)) return false;
+    const std::optional<daemon::SavedAtStop> saved = daemon::saved_at_stop(config, record);
+    return !saved || !saved->disks.contains(disk.machine) ||
+           saved->disks.at(disk.machine) >= saved->floor;
+  });
+}
+
+// A keeper gives up the old history before it has the new, which a replica's disk doesn't.
+void demand_second_copy(const config::Config& config) {
+  std::optional<store::Position> floor;
+  for (const Time end = Clock::now() + kOtherDiskCatchesUpWithin;;
+       std::this_thread::sleep_for(kLookEvery)) {
+    const daemon::Census census = daemon::take_census(config);
+    const replica::Record record = daemon::read_record(config).record.value_or(replica::Record{});
+    if (!floor) {
+      floor.emplace();
+      for (const replica::Testimony& each : witnesses_of(record, census))
+        floor = std::max(*floor, each.floor);
+    }
+    if (another_disk_has(*floor, config, record, census)) return;
+    if (Clock::now() >= end) {
+      throw Error(
+          "No other replica's disk is known to have the service, so a rewind would leave all of it "
+          "on this machine for a while, and nothing was changed. Bring another replica back first. "
+          "Or take an archive elsewhere with `abreast save`, and give --on-one-disk.");
+    }
+  }
+}
+
 void say_how_to_undo(const config::Config& config, const replica::Record& old,
                      const store::Position& floor) {
   for (const disk::Point& point : disk::PointsFolder(config.storage.folder).list()) {
@@ -196,8 +238,10 @@ void rewind(const config::Config& config, const Options& options) {
   replica::ServiceDescription service = service_in(state.survey.found.description);
   twin_for(config, service, keep_files(service, {}));
   demand_room_for_copy(config, state);
+  const bool needs_second_copy =
+      !options.on_one_disk && config.service.mode != replica::Mode::kSolo;
+  if (needs_second_copy) demand_second_copy(config);
   say_what_is_given_up(config, state);
-  warn_of_lone_disk(config, record);
   name_the_silent(daemon::take_census(config));
   if (!options.confirmed) demand_service_name(config);
 
@@ -215,6 +259,7 @@ void rewind(const config::Config& config, const Options& options) {
     lineage = history.record().lineage;
     copy_checkpoint(state.segments, key.bytes, state.lineage, state.survey, history.target(),
                     show_progress("Copying"));
+    if (needs_second_copy) demand_second_copy(config);  // the operator and the copy took a while
     const daemon::Census census = replace_service(config, history);
     floor = floor_of(config, record, census);
     if (census.silent_machines) {
@@ -244,6 +289,11 @@ void add_rewind_command(CLI::App& app) {
                    R"(A point, or a time such as "2027-01-08 14:07:30 UTC" or "10 minutes ago")")
       ->required();
   command->add_flag("--yes", options->confirmed, "Doesn't ask for the service's name");
+  // This rewinds a service whose other replica is lost. It is off because the loss of this machine
+  // could then lose both histories, and has no gain to measure. Use it once an archive is
+  // elsewhere. journal/an-ended-history-stays-in-the-store.md
+  command->add_flag("--on-one-disk", options->on_one_disk,
+                    "Goes on though no other replica's disk has the service");
   command->add_option("--timeout", options->timeout_s, "Seconds to wait for the service to answer")
       ->capture_default_str()
       ->check(CLI::Range(1, 86400));

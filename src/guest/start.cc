@@ -97,6 +97,7 @@ void start_empty() {
 }
 
 void take_input(const wire::Batch& batch) {
+  if ((batch.flags & wire::Batch::kRevived) != 0) backups_disk::forget_answers();
   backups_disk::take_answer();
   tcp::look_for_neglect(tcp::only_stack().ports);
   udp::begin_batch(batch);

@@ -1029,6 +1029,21 @@ TEST_F(Lone, OneThatIsTooLargeForASpareCopyIsOpenedAtOnceIfTheLatestBackupHadIt)
   EXPECT_EQ(open("cards", text, 5), "") << "It was another backup.";
 }
 
+TEST_F(Lone, ButNotOnTheWordOfABackupFromBeforeARevival) {
+  const std::string text = "old" + kTooMuchToSpare;
+  put("disk/cards", text);
+  start(short_of_room());
+  ASSERT_EQ(open("cards", text), "ok\n");
+  client().ask("close");
+  lose_backup();
+  session_->guest.run(wire::Batch::kRevived);
+  Client later(session_->guest, 2);
+  later.connect();
+  ASSERT_EQ(later.ask("open /dev/null"), "ok\n");
+  later.ask("close");
+  EXPECT_EQ(later.ask("open disk/cards"), "");
+}
+
 TEST_F(Lone, OneThatIsOpenedBeforeTheFirstBackupIsSoleUntilThatHasIt) {
   start_before_any_backup();
   session_->guest.set_file_answer({.has_backup = 1});

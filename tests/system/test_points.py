@@ -13,6 +13,9 @@ from lab.state import State
 from support import SystemTest, obliging
 from support.obliging import ask
 
+# A keeper may have been standing in for a slow disk just as the service was stopped.
+STOPPED = "--yes", "--on-one-disk"
+
 
 class PointsTest(SystemTest):
     cores = 2
@@ -107,7 +110,7 @@ class Rewinds(PointsTest):
         self.assertEqual(ask(self.connect(lab, 30), "'ledger' in globals()"), False)
         lab.wait_protected(30)
         lab.stop_service()
-        self.assertIn("`abreast run` on a serves it", lab.output_of("a", "rewind", "--to", point, "--yes"))
+        self.assertIn("`abreast run` on a serves it", lab.output_of("a", "rewind", "--to", point, *STOPPED))
         lab.restart(30)
         self.assertEqual(self.ledger(lab), [1])
 
@@ -134,7 +137,7 @@ class Rewinds(PointsTest):
         moment = self.pay(client, 1)
         self.pay(client, 2)
         lab.stop_service()
-        lab.output_of("a", "rewind", "--to", moment, "--yes")
+        lab.output_of("a", "rewind", "--to", moment, *STOPPED)
         with State.edit(lab.layout) as state:
             power.restart(state, ["b", "k"])  # and a is gone for good
         lab.output_of("b", "rewind", "--to", self.wait_for_point(lab, "b", "rewind"), "--yes")
@@ -149,6 +152,14 @@ class Rewinds(PointsTest):
         unconfirmed = lab.abreast("a", "rewind", "--to", moment, wrapper=["sh", "-c", 'echo no | "$@"', "sh"])
         self.assertRegex(unconfirmed.stderr, r"(?s)in the [\d.]+ s since.*nothing was changed")
         self.assertEqual((ask(client, "ledger"), lab.status()["epoch"]), ([1], before))
+
+    def test_one_is_refused_while_a_keeper_stands_in_for_the_other_disk(self):
+        lab, client = self.start()
+        moment = self.pay(client, 1)
+        lab.fault("fail-disk b")
+        self.pay(client, 2)
+        self.assertIn("--on-one-disk", lab.abreast("a", "rewind", "--to", moment, "--yes").stderr)
+        self.assertEqual(ask(client, "ledger"), [1, 2])
 
     def break_off_a_rewind(self, sign, cuts_power=True, by=signal.SIGKILL):
         """The old history keeps its connections, and the new one resets them."""
@@ -192,7 +203,10 @@ class Rewinds(PointsTest):
         moment = self.pay(client, 1)
         lab.fault("pause b")
         self.pay(client, 2)
-        self.assertIn("restart `abreast` there", lab.output_of("a", "rewind", "--to", moment, "--yes"))
+        rewind = "a", "rewind", "--to", moment, "--yes"
+        self.assertIn("--on-one-disk", lab.abreast(*rewind).stderr)
+        self.assertEqual(ask(client, "ledger"), [1, 2])
+        self.assertIn("restart `abreast` there", lab.output_of(*rewind, "--on-one-disk"))
         lab.fault("resume")
         self.assertEqual(self.ledger(lab), [1])
         lab.fault("kill b")

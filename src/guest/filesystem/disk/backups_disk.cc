@@ -29,6 +29,7 @@ class Vouched {
     has_backup_ = exists;
     backups_ += exists ? 1 : 0;
   }
+  void forget_words() { backups_ += has_had_backup() ? 1 : 0; }
 
  private:
   struct Word {
@@ -103,6 +104,8 @@ void take_answer() {
   vouched.note_backup(exists());
   if (asker != nullptr && (is_answered() || !exists())) wake_thread(*asker, Woken::kByEvent);
 }
+
+void forget_answers() { vouched.forget_words(); }
 
 void give_answer() {
   std::optional<wire::FileQuestion> question = control().question_from_twin.take();

@@ -20,6 +20,8 @@ std::optional<bool> has(const DiskOrigin& origin);
 std::optional<bool> has_so_far(const DiskOrigin& origin);
 // Call with each batch.
 void take_answer();
+// For a revival: the state may have come to other machines.
+void forget_answers();
 
 // For the backup's guest, between batches or in a park. It writes nothing to the image.
 void give_answer();
