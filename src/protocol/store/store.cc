@@ -223,9 +223,10 @@ void Store::follow_pin() {
   if (!writer_ || !writer_->awaits_pin()) return;
   awaits_pin_ = true;
   std::unique_lock lock(mutex_);
-  const Position cleared = std::min(cleared_, vouched_for_);
+  const auto [cleared, later] = std::minmax({cleared_, vouched_for_});
   lock.unlock();
-  if (cleared.leads_to(vouched_for_) && writer_->pin_cleared(cleared)) publish([](Status&) {});
+  // A later epoch may have left this disk's last commits out, and so clears none of them.
+  if (cleared.leads_to(later) && writer_->pin_cleared(cleared)) publish([](Status&) {});
   awaits_pin_ = writer_->awaits_pin();
 }
 

@@ -60,7 +60,7 @@ struct Machine {
     now += 100us;
     if (sender) sender->step(now);
     store.step(now);
-    store.pin_cleared(store.status().saved);
+    store.pin_cleared(cleared.value_or(store.status().saved));
   }
   void serve_alone() { serve(no_link); }
   void serve(checkpoint::ImageLink& link) {
@@ -119,6 +119,7 @@ struct Machine {
   std::optional<ImageSender> sender;
   Table table;
   std::vector<Row> rows;
+  std::optional<Position> cleared;  // by default, all that has been saved
   Time now{1h};
 };
 
@@ -150,6 +151,27 @@ class StoreTest : public testing::Test {
   MemoryDisk disk_;
   std::mt19937_64 random_{1};
 };
+
+TEST_F(StoreTest, ACommitOfALaterEpochGivesUpNoWayBackFromThisOne) {
+  Machine machine(disk_);
+  machine.store.keep_way_back();
+  machine.store.open(kLineage);
+  machine.drain();
+  machine.serve_alone();
+  machine.cleared = {0, 1, 1};
+  for (uint64_t batch = 1; batch <= 100; ++batch) {
+    for (int count = 0; count < 20; ++count) machine.write(random_);
+    machine.save(batch);
+  }
+  auto first_file_once_cleared = [&](Position commit) {
+    machine.cleared = commit;
+    for (int count = 0; count < 10; ++count) machine.step();
+    return std::ranges::min(disk_.list());
+  };
+  const std::string first = std::ranges::min(disk_.list());
+  EXPECT_EQ(first_file_once_cleared({0, 2, 200}), first);
+  EXPECT_NE(first_file_once_cleared({0, 1, 100}), first);
+}
 
 TEST_F(StoreTest, TakesMoreRowsThanAFrameHolds) {
   Machine machine(disk_);
