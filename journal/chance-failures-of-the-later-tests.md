@@ -38,3 +38,16 @@ Our first version only declared the primary's health, and in 4 of 7 runs the pri
 | `test_a_machine_that_was_renamed...`, and seven other places | `abreast stop` returns once no machine answers. The lab's `restart` passed over one that was still ending. | `Lab.stop_service` waits for the processes. |
 | `Settlement` | The status lacked the primary, whose counters then read 0. The lab gave up on answers after 0.5 s even if they had come, and it was itself that had been held up. | It reads what has come. The test waits for its miscompare. |
 | `test_and_another_clients_vanishing` | The client had to vanish within 0.3 s, which starting `nft` can take. | The answer is dropped from the start. |
+
+## The tests that come nearest to their limits
+
+| test | its margin |
+|---|---|
+| `Lines`, the thin line | **Chance, and not mended.** 56 runs on crowded cores carried 405,000 to 440,000 bytes of the 450,000 allowed. Of 40 more on one core each, with 20% stolen, one carried 461,400. Runs with and without bursts of resending are at both ends, so it seems to follow from which segments the full queue drops. |
+| `Lines`, the long path | Structural: 419,000 to 420,000 bytes of 453,000. |
+| `Locks`, a lock goes within a second | 650 ms of 1,100, and up to 965 on shared cores with 25% stolen. That includes starting the lab's command. |
+| `Monitoring`, slow disks | Structural. The total's p99 is of the same samples as the disks', so they may be equal and never cross. |
+| The SYN flood's drain, and the mount's random calls | Structural: a timer of about a minute, and a fixed seed. |
+| `Etcd` in `test_upkeep`, and `Rewinds` | Lower bounds, which slowness only widens. |
+
+The flood and the late verdict now have eight cores, since their loads nearly fill four. The other failures were starvation: with three tests to a core the guest fell behind before any fault, or the lab's `kill` took 1.7 s.
