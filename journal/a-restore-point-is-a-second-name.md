@@ -30,9 +30,22 @@ The newest points are chosen first, and one that is too large by itself doesn't 
 
 ## What has been measured
 
-**What points cost the p99 has not been.** Taking one writes almost nothing. But its files can't become blanks, so the store writes zeros in their place, which [has cost 0.7 ms](a-store-overwrites-its-files.md).
-The first periodic point comes after five minutes, so no shorter benchmark meets one. Compare `./run bench stored --set storage.point_every_s=4` with `--set storage.points_hours=0`. If it shows, an expired point's files could go back to the store as blanks.
-One try at that, with `--cards 1048576 --seconds 20 --disk plain`, told nothing, since the host stole 62 to 114 s in each run. Without points p99 was 144 and 58 ms, and a third run timed out. With them it was 139, 74 and 1,703, and that last run stalled for 3 s. `./run bench rewind` at its full 1 GiB did not end within 160 s on that host.
+`./run bench stages --fill --cards 4194304 --seconds 30 --disk plain` at `42f4e279`, alternately, with under 0.2 s stolen in a run:
+
+| | p99 of three runs, ms | p99.9 |
+|---|---|---|
+| `storage.points_hours=0` | 3.00, 2.64, 2.57 | 7.0, 6.0, 5.8 |
+| `storage.point_every_s=4` | 3.11, 2.65, 2.80 | 8.0, 6.3, 5.7 |
+
+The medians are 6% apart, which is less than the runs are. So taking points meets its target of a tenth, and nothing was changed: the store's thread only queues a name, and another links, syncs and unlinks.
+**Two costs are not in those runs.** No point was dropped. And both stores were still growing, so both wrote zeros for blanks. A store that has its full size reuses its files, but not those of a point, and to write zeros instead [has cost 0.7 ms](a-store-overwrites-its-files.md). That would show for one compaction in each five minutes. An expired point's files could go back to the store as blanks.
+
+`./run bench rewind --seconds 3 --disk plain` ran once at that commit, with 1 GiB and 0.75 s stolen. Each of three rewinds served exactly its cards. The commands took 9.1, 10.9 and 13.2 s, and the return from a power cut 6.5, so the worst is 2.03 times that, and just misses the target of twice.
+The command's first part is the copy, in which one thread reads, opens, seals and writes in turn while the service still answers. Reading beside writing was not tried.
+
+Earlier runs:
+
+One try at the cost of points, with `--cards 1048576 --seconds 20 --disk plain`, told nothing, since the host stole 62 to 114 s in each run. Without points p99 was 144 and 58 ms, and a third run timed out. With them it was 139, 74 and 1,703, and that last run stalled for 3 s. `./run bench rewind` at its full 1 GiB did not end within 160 s on that host.
 
 `./run bench rewind --cards 1048576 --connections 2000 --rate 20000 --seconds 4 --disk plain` ran once, on ten cores of a crowded machine, with no time stolen. After each of three rewinds about 34,000 cards were as the load's ledger had them.
 The commands took 6.1 to 7.8 s, and the return from a power cut 3.0, so the target of twice that is missed. The copy is made by one thread, before the outage. From the replicas' end until the new epoch took 1.8 and 2.0 s in the two that were looked at.

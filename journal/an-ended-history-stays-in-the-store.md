@@ -24,12 +24,12 @@ A disk that is too small says `failing` until that moment, and a keeper stands i
 | `restore`, `create --discard-state` | They end a lineage in the same way, so the rule covers them. |
 | A revival, a cold join | They stay in one lineage, where the writer keeps the last synced checkpoint until a later one is synced, and fails rather than make room. |
 | A keeper | It gives up an ended lineage's log when it swears to the next. That is the second copy if the other replica's disk is lost or failing. At first we called that the limit of a second machine, and only warned. A review showed that the keeper's whole copy had already made up for the first. So `rewind` is refused unless another replica's disk reports the last cleared commit, or is off in a service that is down, and not known to be behind. `--on-one-disk` accepts the risk. `restore` has its archive. |
-| A solo service | It never has a backup, so a full disk would have waited for ever. It counts as paired. |
 
 ## What was run
 
 The store's two unit tests demand that the old state can still be loaded, which the old code had removed as it opened. The simulator ends no lineage, and so doesn't reach the rule.
 Once, on the real programs, the other replica's disk had 12 MiB free beside a state of 65. It kept and listed that, joined as `failing`, gave it up, and the pair was protected within 11 s of the start.
+After `create --discard-state` with both disks full, the failing primary enrolled the failing joiner, both gave the old history up, and the pair was protected in 6 s.
 
 A one-off run broke off 72 rewinds of a small server, each at a random moment of the command or just after it. Every time the service came back by itself, protected, with exactly the old ledger and its connection, or exactly the new.
 

@@ -238,9 +238,7 @@ void rewind(const config::Config& config, const Options& options) {
   replica::ServiceDescription service = service_in(state.survey.found.description);
   twin_for(config, service, keep_files(service, {}));
   demand_room_for_copy(config, state);
-  const bool needs_second_copy =
-      !options.on_one_disk && config.service.mode != replica::Mode::kSolo;
-  if (needs_second_copy) demand_second_copy(config);
+  if (!options.on_one_disk) demand_second_copy(config);
   say_what_is_given_up(config, state);
   name_the_silent(daemon::take_census(config));
   if (!options.confirmed) demand_service_name(config);
@@ -259,7 +257,7 @@ void rewind(const config::Config& config, const Options& options) {
     lineage = history.record().lineage;
     copy_checkpoint(state.segments, key.bytes, state.lineage, state.survey, history.target(),
                     show_progress("Copying"));
-    if (needs_second_copy) demand_second_copy(config);  // the operator and the copy took a while
+    if (!options.on_one_disk) demand_second_copy(config);  // the operator and the copy took a while
     const daemon::Census census = replace_service(config, history);
     floor = floor_of(config, record, census);
     if (census.silent_machines) {

@@ -33,9 +33,8 @@ static disk::PointRules point_rules(const config::Storage& storage) {
 
 void SeatEnvironment::note_pairing(const replica::Node& node) {
   const std::optional<replica::Record>& record = node.seats().record();
-  // A solo service never has a second copy to wait for.
-  const bool is_paired = record && (record->backup || config_.service.mode == replica::Mode::kSolo);
-  if (store::Store* store = own_store()) store->note_paired(is_paired ? record->lineage : 0);
+  if (store::Store* store = own_store())
+    store->note_paired(record && record->backup ? record->lineage : 0);
 }
 
 void SeatEnvironment::take_point(disk::Occasion occasion) {
