@@ -17,4 +17,6 @@
 A thread that gives `sigaltstack` under 13 KiB gets 32 KiB among the server's own mappings, so `fork` copies it and `execve` drops it. It is unmapped when the thread ends. `sigaltstack` still reports the server's stack, since programs free what it reports.
 The bound leaves a handler the 6.5 KiB that Linux leaves of 8,192 on a processor without AVX-512. glibc's own `SIGSTKSZ` on one with AVX-512, and Go's stacks, are above it, and are used as given.
 
+**What the first version broke.** Some libraries begin each coroutine as a handler on its own stack. With stacks under 13 KiB they all got the one stand-in, and overwrote each other: the same check found that a quarter of an hour later. A fresh stand-in for each stack would leak, since nothing says when a coroutine ends. So once a handler has run there, another small stack is refused by name.
+
 **What is left.** A larger stack has 3.5 KiB less room than on Linux, as it would on a processor with wider registers. A handler on a stand-in that compares its own address with the stack that it gave finds itself elsewhere.

@@ -422,6 +422,20 @@ void then_short_cuts() {
   ABREAST_CHECK(std::getenv("LD_PRELOAD") == std::string_view(found.dli_fname));
 }
 
+void ask_for_a_second_small_stack() {
+  static std::array<std::array<char, 8 << 10>, 3> stacks;
+  auto give = [](size_t index) {
+    const stack_t stack = {stacks.at(index).data(), 0, stacks.at(index).size()};
+    return sigaltstack(&stack, nullptr);
+  };
+  struct sigaction action {};
+  action.sa_handler = [](int) {};
+  action.sa_flags = SA_ONSTACK;
+  ABREAST_CHECK(sigaction(SIGUSR1, &action, nullptr) == 0);
+  ABREAST_CHECK(give(0) == 0 && give(1) == 0 && raise(SIGUSR1) == 0 && give(1) == 0);
+  ABREAST_CHECK(give(2) == -1 && errno == ENOMEM);
+}
+
 void show_environment() {
   execute("/usr/bin/env", {"env"}, {"GLIBC_TUNABLES=glibc.malloc.check=0", "LD_PRELOAD=libm.so.6"});
   _exit(1);
@@ -470,6 +484,7 @@ int main(int count, char** arguments) {
                      {"then_small_stack", then_small_stack},
                      {"short_cuts", check_short_cuts},
                      {"then_short_cuts", then_short_cuts},
+                     {"second_small_stack", ask_for_a_second_small_stack},
                      {"environment", show_environment},
                      {"refused", ask_for_what_is_refused}});
 }

@@ -79,6 +79,11 @@ TEST_F(Exec, ALoaderThatIsRunByNameKeepsToASmallStackToo) {
                               copy_of("exec_checks_dynamic", "first"), "then_small_stack"}));
 }
 
+TEST_F(Exec, HandlersAreRefusedASecondSmallStackSinceCoroutinesWouldShareItsStandIn) {
+  EXPECT_THAT(log_of(checking("second_small_stack", "dynamic")),
+              HasSubstr("sigaltstack was refused: a thread's handlers can use only one stack"));
+}
+
 TEST_F(Exec, AStaticProgramMayBeTheFirst) {
   expect_as_on_linux(checking("words", "fixed", "static"));
 }

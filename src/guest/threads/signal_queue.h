@@ -68,6 +68,7 @@ struct ThreadSignals {
   SignalQueue pending;
   stack_t alternate_stack = {.ss_flags = SS_DISABLE};  // as the server has given it
   uintptr_t stand_in = 0;                              // see calls/signal_stacks.h
+  const void* stands_in_for = nullptr;
 };
 
 }  // namespace abreast::guest

@@ -180,6 +180,7 @@ long start_process(const Frame& caller, const CloneRequest& request) {
   const int id = child->id = child->first_id = thread.id;
   thread.signals.alternate_stack = running_thread->signals.alternate_stack;
   thread.signals.stand_in = running_thread->signals.stand_in;
+  thread.signals.stands_in_for = running_thread->signals.stands_in_for;
   if (has(CLONE_SETTLS)) thread.local_storage = request.local_storage;
   if (has(CLONE_CHILD_CLEARTID))
     thread.cleared_at_exit = reinterpret_cast<uint32_t*>(request.child_id);
