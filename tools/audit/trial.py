@@ -29,7 +29,7 @@ CAPTURE_SETTLES_S = 1.2
 LOSING_PROBES = """add table arp probes
 add chain arp probes in { type filter hook input priority 0; }
 add rule arp probes in arp saddr ip 0.0.0.0 numgen inc mod 3 0 drop"""
-TURN = re.compile(r"^(\S+) \S+ (?:\S+ has caught up, and enters|Alone in epoch)", re.MULTILINE)
+TURN = re.compile(r"^(\S+) \S+ (?:\S+ has caught up, and enters|Without a backup in epoch)", re.MULTILINE)
 WARM_JOIN = re.compile("The joiner is warm")
 
 
