@@ -4,7 +4,8 @@ namespace abreast::support {
 
 constexpr size_t kKeeper = 2;
 
-ScriptedPair::ScriptedPair(replica::Settings settings) : settings_(std::move(settings)) {
+ScriptedPair::ScriptedPair(replica::Settings settings, bool has_spare)
+    : settings_(std::move(settings)), has_spare_(has_spare) {
   arbiter.write({.lineage = 77, .primary = {.name = "A", .address = "A"}});
   restart('A');
   restart('B');
@@ -14,7 +15,7 @@ ScriptedPair::ScriptedPair(replica::Settings settings) : settings_(std::move(set
 void ScriptedPair::restart(char name) {
   replica::Settings settings = settings_;
   settings.name = settings.link_address = std::string(1, name);
-  settings.runs_guest = name != 'C';
+  settings.runs_guest = name != 'C' || has_spare_;
   settings.service_address = kServiceAddress;
   settings.mac = {2, 0, 0, 0, 0, static_cast<uint8_t>(name)};
   // One that was killed comes back with a new disk.
@@ -40,7 +41,9 @@ void ScriptedPair::step() {
     ScriptedEnvironment& one = *machines_[i];
     ScriptedEnvironment* keeper = reached_from(i, one.keeper_address);
     one.keeper = keeper != nullptr && !keeper->frozen ? keeper : nullptr;
-    one.step(now_ - clock_lags_[i], i == kKeeper ? nullptr : machines_[1 - i].get());
+    one.step(now_ - clock_lags_[i], i != kKeeper ? machines_[1 - i].get()
+                                    : has_spare_ ? machines_[0].get()
+                                                 : nullptr);
     for (auto& [address, word] : std::exchange(one.words_out, {})) {
       if (ScriptedEnvironment* to = reached_from(i, address)) to->words_in.push_back(word);
     }

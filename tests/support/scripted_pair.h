@@ -20,7 +20,8 @@ struct Client {
 class ScriptedPair {
  public:
   // All machines have just been switched on, and an operator has let A start the service.
-  explicit ScriptedPair(replica::Settings settings = {});
+  // With `has_spare`, C is a cold spare that can join A.
+  explicit ScriptedPair(replica::Settings settings = {}, bool has_spare = false);
 
   ScriptedEnvironment& machine(char name) { return *machines_.at(name - 'A'); }
   void kill(char name) { machines_.at(name - 'A').reset(); }
@@ -55,6 +56,7 @@ class ScriptedPair {
   void deliver(Bytes frame);
 
   replica::Settings settings_;
+  bool has_spare_;
   Time now_ = Time(1h);
   uint32_t boots_ = 0;
   std::array<std::unique_ptr<ScriptedEnvironment>, 3> machines_;

@@ -189,6 +189,9 @@ void Controller::follow_work(const Readings& readings, Duration elapsed) {
 // end them, or the joiner would lose what it had gained.
 bool Controller::slows_guest_for_joiner(const Readings& readings) {
   if (!readings.outruns_joiner || throttles_resync()) return false;
+  // One hold makes input wait for a hold limit. Beyond two, the holds cost more than the guest has
+  // to spare, and the backlog would grow for as long as the join took.
+  if (readings.joiner_can_wait && readings.input_wait > 2 * hold_limit()) return false;
   const Duration left = brake_.holds() ? Duration{} : tuning::kJoinerLetsBacklogDrainFor;
   backlog_may_drain_until_ = std::min(backlog_may_drain_until_, now_ + left);
   // Where a lone primary answers nobody, clients wait for the joiner.

@@ -48,6 +48,7 @@ struct Readings {
   uint64_t image_bytes = 0;  // that have reached the backup
   checkpoint::Effort image_effort;
   bool outruns_joiner = false;   // see Checkpointer
+  bool joiner_can_wait = false;  // two other machines have the state without it
   bool copier_has_work = false;  // see ImagePort
   Duration copier_ran{};
   bool backups_copier_is_loaded = false;  // see CopierWatch

@@ -439,6 +439,14 @@ TEST_F(JoinerIsOutrun, AnOverloadThatLastsDoesNotCostTheSecondCopy) {
   EXPECT_GT(serve(4s, 1200us), 2s);
 }
 
+TEST_F(JoinerIsOutrun, BesideAKeeperItGetsOnlyWhatClientsLeave) {
+  readings.joiner_can_wait = true;
+  for (int second = 0; second < 60; ++second) {
+    EXPECT_GT(serve(1s, 500us), 350ms) << second;
+    ASSERT_LT(readings.input_wait, 1300ms) << second;
+  }
+}
+
 TEST_F(ControllerTest, GuestIsHeldWhileItsImageWaitsForTheDisk) {
   readings.image_effort.awaits_disk = true;
   EXPECT_EQ(run(2s), 2s);

@@ -9,6 +9,7 @@
 #include "protocol/datapath/replication_stream.h"
 #include "protocol/durable/durability.h"
 #include "protocol/egress/rto_recovery.h"
+#include "protocol/flow/joiners_turn.h"
 #include "protocol/guards/runaway_guard.h"
 #include "protocol/guards/suspicion.h"
 #include "protocol/health/dial_back.h"
@@ -152,6 +153,8 @@ class Primary : public Role {
   void keep_session();
   void claim_first_epoch();
   void keep_joiner();
+  bool joiner_is_in_way() const;
+  bool joiner_can_wait() const;
   void keep_backup();
   void drop_peer();
   bool backup_may_leave() const;
@@ -229,6 +232,7 @@ class Primary : public Role {
   RtoRecovery rto_recovery_{comparator_, replica_.primary_heard_at};
   DeliveryProbe delivery_probe_{random_number(replica_.environment)};
   WayChanges way_changes_;
+  JoinersTurn joiners_turn_;  // since the last backup
   Parting backups_parting_{replica_.settings.guest_timeout};
   PartnerStage stage_ = PartnerStage::kNone;
   std::optional<Peer> peer_;                  // from kGreeting on

@@ -113,7 +113,28 @@ void Primary::claim_first_epoch() {
   session_.swap(session_.with_only(replica_.self, "the service started"));
 }
 
+// The loser has nearly all of the state. And a joiner that the guest outruns may be starved.
+bool Primary::joiner_is_in_way() const {
+  if (stage_ != PartnerStage::kCopying || clients_await_joiner()) return false;
+  const Word* standby = replica_.seats.table().holder_of(Place::kStandby);
+  return std::ranges::any_of(replica_.seats.others(), [&](const OtherSeat& seat) {
+    return seat.name != peer_->member().value().name && seat.runs_guest && is_fit(seat) &&
+           (checkpointer_->outruns_joiner() || (standby != nullptr && standby->name == seat.name));
+  });
+}
+
+// The others have all that clients were told: a keeper alone, or with the loser's base.
+bool Primary::joiner_can_wait() const {
+  const KeeperChoice& keeper = durability_.keeper();
+  const std::span<const OtherSeat> seats = replica_.seats.others();
+  return !clients_await_joiner() && keeper.stands_in() &&
+         (keeper.status().is_whole ||
+          (seats.size() + 1 == kSeats && std::ranges::all_of(seats, &OtherSeat::is_heard)));
+}
+
 void Primary::keep_joiner() {
+  if (peer_->member())
+    joiners_turn_.update(replica_.clocks.awake, peer_->member()->name, joiner_is_in_way());
   std::optional<std::string> fault = peer_fault();
   backups_tenure_ = fault ? Tenure::kEnding : Tenure::kWelcome;
   if (fault) {
@@ -139,6 +160,7 @@ void Primary::keep_joiner() {
 }
 
 void Primary::keep_backup() {
+  joiners_turn_ = {};
   // It may have given its guest up before it saw the record.
   if (stage_ == PartnerStage::kInstalled && replica_.seats.table().holder_of(Place::kBackup))
     enter(PartnerStage::kEnrolled);
@@ -158,6 +180,7 @@ void Primary::keep_backup() {
 
 void Primary::drop_peer() {
   controller_.on_backup_gone();
+  joiners_turn_.on_joiner_gone();
   delivery_probe_.on_backup_gone();
   replica_.health.path_probe.on_backup_gone();
   replica_.health.on_partner_gone();
@@ -200,6 +223,9 @@ std::optional<std::string> Primary::peer_fault() const {
   if (stall_ == Stall::kGuest) return "this machine was making way";
   if (auto fault = peer_->fault(backup_may_leave())) return fault;
   if (checkpointer_ && checkpointer_->resync_is_stuck()) return kResyncStoodStill;
+  if (stage_ == PartnerStage::kCopying &&
+      joiners_turn_.is_over(replica_.clocks.awake, peer_->member().value().name))
+    return "it was slow, and another machine is to try";
   if (paused() && checkpointer_->still_for() > replica_.settings.hold_limit) {
     return "a switchover took too long";
   }

@@ -263,6 +263,7 @@ Readings Primary::readings() const {
   readings.compared_bytes = batcher_.retired_output_bytes();
   readings.image_effort = replica_.environment.image_effort();
   readings.outruns_joiner = checkpointer_->outruns_joiner();
+  readings.joiner_can_wait = readings.outruns_joiner && joiner_can_wait();
   readings.checkpoint_wait = checkpointer_->output_wait();
   readings.checkpoint_head_start = checkpointer_->head_start();
   readings.disks_hold_output = durability_.holds_output();

@@ -186,7 +186,8 @@ bool Keeper::keep_promise(Time now) {
 // Nobody sends commits to a seat that has trouble, so it must find out by itself when that is over.
 void Keeper::try_disk(Time now) {
   log_retry_at_ = now + setup_.tuning.retry_after;
-  const uint64_t needed_bytes = kFramesOfFreeRoom * setup_.tuning.frame_bytes;
+  const uint64_t needed_bytes = std::min<uint64_t>(kFramesOfFreeRoom * setup_.tuning.frame_bytes,
+                                                   setup_.room_bytes / kFramesOfFreeRoom);
   if (writer_ && writer_->segments_bytes() + needed_bytes > setup_.room_bytes) return;
   setup_.log_disk.list();
   setup_.log_disk.create(kTrialFile, Buffer(needed_bytes));

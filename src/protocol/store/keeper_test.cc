@@ -685,6 +685,20 @@ TEST_P(KeeperTest, AKeeperWhoseDiskHasFailedGoesOnOnceThatWorks) {
   EXPECT_EQ(k->keeping->keeper_status().trouble, "");
 }
 
+TEST_P(KeeperTest, AKeeperWithRoomForOnlyAFewFramesFindsOutThatItsDiskWorksAgain) {
+  k.room_bytes = 4 * kTuning.frame_bytes;
+  start(k);
+  pair_up();
+  go_on_alone(a, k);
+  keep(a);
+  k.log_disk.fails = true;
+  save(a);
+  ASSERT_TRUE(run_until([&] { return !k->keeping->keeper_status().trouble.empty(); }));
+  a->keeping->stop_keeping();
+  k.log_disk.fails = false;
+  EXPECT_TRUE(run_until([&] { return k->keeping->keeper_status().trouble.empty(); }, 100ms));
+}
+
 TEST_P(KeeperTest, AKeeperThatNobodyUsesFindsOutThatItsDiskWorksAgain) {
   pair_up();
   go_on_alone(a, k);
