@@ -27,7 +27,8 @@ A commit on a machine's own disk is a base only with proof that it is of the tai
 - or a later commit on that disk says that it had been cleared;
 - or the tail has that very commit, by position and stamp. The loader sees that as it reads.
 
-Otherwise the load fails. The next try takes a keeper's whole log if there is one, and after three the machine makes way for another.
+The earliest commit with one of the first three is taken, and failing that the latest, which the tail is likeliest to have. Otherwise the load fails, and the machine counts as having no base for that tail. It then takes a keeper's whole log if there is one, or leaves the service to another machine. If there is none, `restore-record --revive` offers its own disk's state.
+A reviewer found that the first version tried the same base for ever, and that it took the earliest commit where only a later one was in the tail.
 
 Three things keep proof on a sound disk. The anchor is now always a commit that the primary's disk has saved, which replaces the backup's own rule for that. The trail pins that commit or none. And a compaction gives up its old base only once a synced commit calls the new one cleared, which is one commit later than it did.
 

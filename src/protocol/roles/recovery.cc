@@ -215,6 +215,7 @@ std::optional<store::LoadPlan> Recovery::plan_for(const Word& keeper) const {
   own.base = Base::kOwnDisk;
   const bool may_have_base =
       has_checkpoint() && !found_->descent.lacks(holding.anchor(), holding.reach.first_stamp_ns) &&
+      replica_.environment.store_status().unfit_tail != holding.last() &&
       std::min(found_->mark.position, own.own_through.value_or(holding.last())) >= holding.anchor();
   // Only a load shows whether it has, so the two ways take turns.
   if (may_have_base && replica_.disk.tries_to_load() % 2 == 0) return own;

@@ -348,11 +348,28 @@ TEST_F(GappedDiskTest, ACommitFromAfterARevertIsNoBaseThoughItDescendsFromTheAnc
   ASSERT_FALSE(disk_lacks_last_kept());
   EXPECT_THAT(load_with_tail(), Optional(HasSubstr("Nothing shows")))
       << (state_of(a) == told ? "It loaded the true state." : "It loaded a state that never was.");
+  EXPECT_EQ(a->store->status().unfit_tail, kept().last());
   ASSERT_EQ(load(b, LoadPlan{Base::kOwnDisk, "", k.address, kept()}), std::nullopt);
   EXPECT_TRUE(state_of(b) == told);
 }
 
 TEST_F(GappedDiskTest, OneThatTheTailNamesIsABase) {
+  commit();
+  a->store->insist(false);
+  a.disk_hangs = true;
+  commit();
+  const TestState told = state_of(a);
+  a.disk_hangs = false;
+  lose_power(a);
+  ASSERT_EQ(load_with_tail(), std::nullopt);
+  EXPECT_TRUE(state_of(a) == told);
+}
+
+TEST_F(GappedDiskTest, AlsoIfAnEarlierOneIsFromBeforeTheTailBegan) {
+  a->keeping->stop_keeping();
+  commit();
+  commit();
+  a->keeping->start_keeping(k.address, term());
   commit();
   a->store->insist(false);
   a.disk_hangs = true;

@@ -159,8 +159,10 @@ bool Loader::fetch(Time now) {
   progress_ = {keeper_->cursor().done_bytes, keeper_->cursor().total_bytes};
   if (!keeper_->is_done()) return true;
   if (log_.last_commit() != kept_.holding.last()) throw Error("The keeper's log is cut short.");
-  if (log_.misses_commit())
+  if (log_.misses_commit()) {
+    store_->note_unfit_tail(kept_.holding.last());
     throw Error("Nothing shows that the keeper's changes lead on from this disk's checkpoint.");
+  }
   end_part();
   return true;
 }

@@ -97,6 +97,8 @@ struct Status {
   uint64_t stored_bytes = 0;
   uint64_t bases = 0;  // that have been completed
   bool writes_base = false;
+  // A load has found no proof of a base for the tail that ends with this commit.
+  std::optional<Position> unfit_tail;
 };
 
 }  // namespace abreast::store

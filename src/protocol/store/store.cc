@@ -82,6 +82,12 @@ void Store::condemn(const Unusable& error) {
   ++changes_;
 }
 
+void Store::note_unfit_tail(const Position& last) {
+  const std::lock_guard lock(mutex_);
+  status_.unfit_tail = last;
+  ++changes_;
+}
+
 Time Store::step(Time now) {
   try {
     if (now >= retry_at_) {

@@ -48,6 +48,7 @@ class Store final : public JobQueue {
   SegmentReader read_segment(uint64_t number) const;
   // The checkpoint that was found has turned out to be unusable.
   void condemn(const Unusable& error);
+  void note_unfit_tail(const Position& last);
 
   // For the disk's thread. It writes or syncs once, and says when to call again at the latest.
   Time step(Time now);

@@ -142,7 +142,8 @@ class Bases {
   const std::string& trouble() const { return trouble_; }
 
  private:
-  // Of one epoch's commits on one image, no later one could be vouched for if the first is not.
+  // Of one epoch's commits on one image only the first and the last are of use. No later one is
+  // vouched for if the first is not, and a tail has its own history's latest commits.
   void take(SegmentReader& segment, uint64_t number) {
     std::vector<Base> bases;
     scan(segment, number, [&](const Entry& entry, const Place& place, const std::string&) {
@@ -151,12 +152,14 @@ class Bases {
       const Descent descent = descent_in(entry);
       note_cleared(descent.cleared());
       has_passed_reach_ |= position <= reach_.first;
-      const bool is_like_last = !bases.empty() &&
-                                bases.back().commit.first_segment == commit.first_segment &&
-                                bases.back().commit.mark.position.leads_to(position);
-      if (!is_like_last && reach_.has(position) &&
-          !descent.lacks(reach_.first, reach_.first_stamp_ns))
-        bases.push_back({commit, place, descent != Descent{}});
+      if (!reach_.has(position) || descent.lacks(reach_.first, reach_.first_stamp_ns)) return;
+      const auto is_alike = [&](const Base& each) {
+        return each.commit.first_segment == commit.first_segment &&
+               each.commit.mark.position.leads_to(position);
+      };
+      if (bases.size() >= 2 && std::all_of(bases.end() - 2, bases.end(), is_alike))
+        bases.pop_back();
+      bases.push_back({commit, place, descent != Descent{}});
     });
     all_.insert(all_.begin(), bases.begin(), bases.end());
   }
@@ -176,8 +179,10 @@ class Bases {
 // A compaction removes the first segments of commits that stand in a later one.
 void find_base(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach, Survey& survey) {
   Bases bases(disk, key, lineage, reach, survey);
+  std::vector<Bases::Base> in_order = bases.all();
   for (const bool is_vouched_for : {true, false}) {
-    for (const Bases::Base& base : bases.all()) {
+    if (!is_vouched_for) std::ranges::reverse(in_order);
+    for (const Bases::Base& base : in_order) {
       if (bases.is_vouched_for(base) != is_vouched_for) continue;
       try {
         survey.commit = base.place;

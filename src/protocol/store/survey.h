@@ -26,7 +26,7 @@ Survey survey_back(Disk& disk, const Key& key, uint64_t lineage, const Reach& re
 // Likewise the checkpoint to which a tail of that reach is applied. A machine that has been put
 // back makes commits under the positions of others. So it is the earliest that is vouched for: it
 // is the anchor itself, or another machine made it, or a later commit says that it was cleared.
-// Failing that it is the earliest, and is a base only if the tail has that very commit.
+// Failing that it is the latest, and is a base only if the tail has that very commit.
 Survey survey_base(Disk& disk, const Key& key, uint64_t lineage, const Reach& reach);
 
 }  // namespace abreast::store
