@@ -31,6 +31,8 @@ On several cores a thread can be amid a request at a cut. The backup then holds 
 | The primary drains its guest before the cut | It can't know what it owes, and a thread that spins never drains. |
 | **The primary runs on once the backup says that it suspects it, and cuts again** | Chosen. It costs nothing unless the sign shows. |
 
+With real processes, and a request that takes the primary 0.1 s longer than its twin, 4 of 21 deploys and 3 of 118 switchovers failed so before, and none of 19 and of 118 since.
+
 The backup learns of that from the stream's next message, so a stale suspicion costs only another cut. After 20 tries the primary stays parked, and the takeover changes the primary instead.
 The simulator has `writers = lag` for this, and the planted bug `suspect_stays_parked`. Without the fix seeds 2, 3 and 5 part at a switchover, and seed 66 at a deploy. With it 2,849 of 2,850 passed.
 
