@@ -42,3 +42,11 @@ The other has an older cause, which is left. A demoted primary that gives a newc
 
 - A build that "fails to load" made 50,000 calls first. On a starved machine those outlasted the second for which a trial waits for idleness, so it was accepted. It now loads for 0.3 s by its clock.
 - `test_doctor` read the refused calls once, right after the answer. A guest publishes them just after that.
+- `test_keepers` took the last of the status's seats for the keeper's. They are in the order in which they were taken.
+- A full keeper tries again each second, and says nothing of its room until it is full once more. The test read its status once.
+- A fleet's dropped backup whose files had changed was expected to leave. Its agent's order came 20 ms after the drop, and its own join 50 ms, so either could be first. One that is back first keeps its settings, as any backup does. The test now keeps the link cut until it has left.
+- The save under churn twice lost its primary for standing still, on four cores that it shared. It has eight.
+
+## What was only starvation
+
+With two or three tests to a core, some loads fell behind from their first second, and stalled for over 2 s with or without their fault. Once both disks and etcd stood still together for 2 s. Nothing was changed for those.

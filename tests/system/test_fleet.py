@@ -248,7 +248,15 @@ class ChangedFiles(FleetTest):
         first = lab.status()
         lab.fault("pause backup")
         lab.wait_new_epoch(first)
-        self.assert_newcomer_has_the_change(lab, first["backup"], lambda: lab.fault("resume"))
+
+        def wake():
+            """Without a link, since one that is back before its agent's next look is a backup like any other."""
+            for words in ("cut link", "resume"):
+                lab.fault(words)
+            lab.wait_for("its replica's end", lambda _: "Left pair1" in lab.log(first["backup"]), 20)
+            lab.fault("heal")
+
+        self.assert_newcomer_has_the_change(lab, first["backup"], wake)
 
     def test_a_signal_needs_no_program_in_the_machines_file(self):
         lab = self.start_lab(pairs=1, spares=0)

@@ -161,7 +161,7 @@ class TheKeeperFails(KeeperTest):
         lab, count = self.start_counting()
         lab.fault("kill keeper")
         lab.fault("wipe k")
-        moved = lab.status()["seats"][-1]["address"].replace(":7400", ":7401")
+        [moved] = [seat["address"].replace(":7400", ":7401") for seat in lab.status()["seats"] if seat["name"] == "k"]
         change_settings(lab, "k", "link", address=moved)
         for machine in "ab":
             change_settings(lab, machine, "service", keeper=moved)
@@ -174,8 +174,9 @@ class TheKeeperFails(KeeperTest):
         client = self.connect(lab, timeout_s=30)
         lab.kill("backup")
         answer = self.assert_unanswered(client, "len(globals().setdefault('ballast', os.urandom(80 << 20))) >> 20")
-        self.assertIn("storage.keeper_mib", lab.output_of("k", "status"))
-        self.assertIn("storage.keeper_mib", " ".join(lab.status()["advice"]))
+        # It tries again each second, and has no trouble to tell of until it is full once more.
+        lab.wait_for("its word", lambda _: "storage.keeper_mib" in lab.output_of("k", "status"))
+        lab.wait_for("the primary's", lambda now: "storage.keeper_mib" in " ".join(now["advice"]))
         self.assertLessEqual(lab.status()["keepers"]["k"]["keeping"]["stored_bytes"], 64 << 20)
         lab.fault("restart")
         self.assertEqual(answer(), "80")
