@@ -13,7 +13,7 @@ from pathlib import Path
 from lab.layout import built
 from lab.machines import STORAGE_KEY
 from lab.single_faults import wait_steady
-from support import obliging, on_cores
+from support import obliging
 from support.faults import FaultTest
 from support.obliging import ask
 from support.servers import Repeating
@@ -154,7 +154,6 @@ class Archives(FaultTest):
         lab.restart(30)
         return lab
 
-    @on_cores(8)  # Two guests that churn, two stores and a save leave four too little for a host that steals.
     def test_saving_during_compactions_costs_the_load_nothing_and_shows_no_card(self):
         lab = self.start_lab(churn=50, churn_from="shared")
         with self.load(lab):

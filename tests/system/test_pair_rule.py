@@ -7,7 +7,6 @@ import time
 from lab.layout import ARBITER, FRONT, LINK, LINK_PORT, port
 from lab.single_faults import wait_steady
 from lab.status import is_paired
-from support import on_cores
 from support.faults import FaultTest
 
 
@@ -72,7 +71,6 @@ class PairRule(FaultTest):
 
         self.outlive("primary", sicken, rate=5000, trickle=0)
 
-    @on_cores(8)
     def test_the_primarys_link_is_so_slow_that_the_verdict_comes_late(self):
         def sicken(lab, name):
             for node, device in (("switch", port(name, LINK)), (name, LINK)):

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from bench.watcher import memory_mib
 from lab.layout import CLIENT_ADDRESSES, FRONT, SERVICE_ADDRESS, SERVICE_PORT
 from load import iso8583
-from support import on_cores, talk
+from support import talk
 from support.capture import Capture
 from support.faults import FaultTest
 from support.packets import ACK, RST, SYN, forge, send_to_service, sender
@@ -126,7 +126,6 @@ class Hogs(ClientTest):
                 if count % 20 == 0:
                     time.sleep(max(0, began + count / 20_000 - time.monotonic()))
 
-    @on_cores(8)
     def test_a_syn_flood(self):
         lab = self.start_lab()
         with self.load(lab) as load:
