@@ -243,6 +243,25 @@ TEST_F(Captured, ReachesTheSinkThoughTheLinkEndsJustThen) {
   EXPECT_EQ(sink.notes_at_commit, 1);
 }
 
+bool is_cut_while_behind(Sink* sink) {
+  TestPair pair{4, 20us};
+  pair.primary.set_sink(sink);
+  ImageSender sender{{pair.primary, pair.near, WorkerPool::alone(), TestPair::kEpoch, true},
+                     PageHashKey{1},
+                     TestPair::kHistory,
+                     false};
+  pair.primary.is_behind = true;
+  sender.prepare_cut();
+  for (int steps = 0; steps < 1000; ++steps) sender.step(pair.now += 10us);
+  return sender.state() == ImageSender::State::kReady;
+}
+
+TEST(GuestThatIsBehind, ProtectsItsPagesAtOnceOnlyIfAllOutputWaitsForTheCut) {
+  CountingSink sink;
+  EXPECT_TRUE(is_cut_while_behind(&sink));
+  EXPECT_FALSE(is_cut_while_behind(nullptr));
+}
+
 TEST(BrokenCapture, TellsTheSinkWhatItHasChangedInTheShadowAndCommitsNothing) {
   TestPair pair(4, 20us);
   CountingSink sink;

@@ -51,15 +51,16 @@ class TestImage final : public Tracker {
   size_t backlog() const override { return 0; }
   Duration period() const override { return 400us; }
   bool follows_writes() const override { return true; }
-  void protect_in_batch() override {}
+  void protect_in_batch() override { is_behind = false; }
   void expect_cut() override {}
-  bool cut_awaits_batched_protect() const override { return false; }
+  bool cut_awaits_batched_protect() const override { return is_behind; }
   void prepare_for_cut() override {}
   bool can_hurry_for_cut() const override { return true; }
   uint64_t finished_batch() const override { return 0; }
 
   Buffer live;
   bool is_preparing = false;
+  bool is_behind = false;  // in protecting its pages
 
  private:
   Buffer shadow_;
