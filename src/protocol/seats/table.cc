@@ -23,8 +23,8 @@ bool Table::is_vacant(const Seat& seat) const {
          in_step(acquaintances.with_id(seat.id)) == nullptr;
 }
 
-// A newcomer that has yet to swear has held nothing and helped nobody. Once the primary's seat is
-// vacant it never will, until the backup has taken over.
+// A newcomer that has yet to swear has held nothing and helped nobody. It may swear just after its
+// word, and then only the arbiter's swap orders the backup's claim against the primary's.
 bool Table::all_others_are_vacant() const {
   const auto is_untaken = [&](const Seat& seat) {
     const Word* word = in_step(acquaintances.with_id(seat.id));
