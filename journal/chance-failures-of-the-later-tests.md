@@ -56,7 +56,7 @@ We gave the flood and the late verdict eight cores, and took that back: a review
 
 With three tests to a core, the guest fell behind before any fault, or the lab's `kill` took 1.7 s. Two kinds of failure on such cores are weaknesses of the product all the same.
 
-- **A primary that keeps standing still yields even to a backup that clients are known not to hear.** They then get no answer until that backup's network is mended. `test_a_replica_does_not_leave_the_service_to_one_that_has_just_gone_mute` failed 6 of 10 runs on four cores that three people's labs shared, and none of 8 elsewhere. The three that we read had this cause.
+- **A primary that keeps standing still yields even to a backup that clients are known not to hear.** They then get no answer until that backup's network is mended. `test_a_replica_does_not_leave_the_service_to_one_that_has_just_gone_mute` failed 6 of 10 runs on four cores that three people's labs shared, and none of 8 at other times. The three that we read had this cause.
   `Triage::machines_health` should not say `kHeldUp` beside such a backup, but its symptoms don't yet tell of one.
 - **A cold join just after a takeover adds to a lost dial's second.** `test_if_it_has_died_the_replica_that_was_put_out_joins_as_warm` stalls for 1.04 s on its six cores, and for up to 1.5 s on four with 30% stolen. On those shared cores it failed 3 of 10.
   In one of them the primary changed keepers twice. Taking its first lab down before the second began did not help.
