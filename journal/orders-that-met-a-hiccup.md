@@ -38,6 +38,10 @@ The simulator has `writers = lag` for this, and the planted bug `suspect_stays_p
 
 The other has an older cause, which is left. A demoted primary that gives a newcomer its seat in the same milliseconds is still writing the record when it hears of its successor. It takes the next message for nonsense, and rejoins after a drop. Nothing is lost.
 
+## A fleet's spare said why only between its tries
+
+`test_one_that_is_no_twin_says_why_and_blocks_nothing` looks for the reason in `abreast status`, which takes 3.5 s beside a dead machine. So it had three looks, and the spare was in a new try, with another note, for about half of the time. An operator would miss it as often. The reason now stays until a try succeeds.
+
 ## Races in tests
 
 - A build that "fails to load" made 50,000 calls first. On a starved machine those outlasted the second for which a trial waits for idleness, so it was accepted. It now loads for 0.3 s by its clock.

@@ -148,6 +148,9 @@ void FleetAgentLoop::look_at_replica(fleet::Sight& sight) {
         status["wants_backup"], status["standby"].is_string(), status.value("is_needed", false)};
   }
   const bool is_member = sight.replica && sight.replica->role == Role::kMember;
+  if (is_member) note_.clear();
+  // Why the last try failed is told all through the next, which will probably end the same way.
+  if (replica_ && order_.join_epoch != 0 && !note_.empty()) status["note"] = note_;
   replica_is_needed_ = is_member && !hears_keeper(status);
   const bool keeps_copies = doubts_join_ && !is_member && has_memory_to_spare();
   if (fleet::is_placed(sight.replica) && !keeps_copies) copies_.end_all();
