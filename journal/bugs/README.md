@@ -480,3 +480,4 @@ Those that are open are also in [the known issues](../../docs/known-issues.md). 
 | 1301 | [A standby that has lost its seat can't bring the service back](1301-a-standby-that-lost-its-seat-cannot-recover.md) | fixed |
 | 1310 | [A primary that has begun a claim never puts its record back](1310-a-primary-with-a-claim-never-puts-its-record-back.md) | fixed |
 | 1311 | [A revival at a forked etcd leaves two primaries](1311-a-revival-at-a-forked-etcd-leaves-two-primaries.md) | fixed |
+| 1312 | [A switchover between two restarts never ends](1312-a-switchover-between-two-restarts-never-ends.md) | **open**, wholly or in part |
