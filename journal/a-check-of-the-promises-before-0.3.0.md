@@ -2,7 +2,7 @@
 
 This is outside testing: a tester who had not written the code ran the unchanged programs in labs. **The verdicts are model-labelled.** The ids are those of [the list](promises.md) and of [the last check](a-check-of-the-promises-at-d448d301.md). K1 to K6 are new.
 
-**It was small, and the machine was starved:** eight shared processors, at a load average of 50 to 200. So it can judge answers and losses, and hardly any stall. "Held" means only that no run broke the row. Rows that [the open bugs](../docs/known-issues.md) break stay broken.
+**It was small, and the machine was starved:** eight shared processors, at a load average of 50 to 200. So it can judge answers and losses, and few stalls. "Held" means only that no run broke the row. Rows that [the open bugs](../docs/known-issues.md) break stay broken.
 
 ## What it found
 
@@ -12,7 +12,7 @@ No fault lost an answer or a file, or made an answer wrong. Three wrong answers 
 |---|---|---|
 | In an executed program, each first call of a function took 16 KiB of stack, and overran a handler's. 338 of 4,000 balances were wrong after one signal. | `e2a71cfa` | [Fixed](execve-in-the-runtime.md), and tried again with three kinds of loader |
 | A handler's stack of 8,192 bytes was overrun in any program. 112 balances were wrong. | `e2a71cfa` | [Fixed](a-small-signal-stack-gets-a-stand-in.md), and tried again |
-| After that fix, coroutines that are made by way of `sigaltstack`, on stacks under 13 KiB, shared one stand-in, and each other's variables. | `7bf3aebd` | A second such stack is refused by name |
+| After that fix, coroutines that are made by way of `sigaltstack`, on stacks under 13 KiB, shared one stand-in, and each other's variables. | `7bf3aebd` | A second such stack is refused by name, which was tried |
 
 These are harmless, and open. `SO_PROTOCOL` is refused on a Unix socket. `flock`'s lock ends with the last descriptor, where Linux keeps it while the file is mapped. `chmod` of a symbolic link itself gives `EINVAL`, and a pipe's reading end takes a write lock. A spare's status says "Disks that count: none".
 
@@ -30,7 +30,23 @@ These are harmless, and open. `SO_PROTOCOL` is refused on a Unix socket. `flock`
 | upgrades | `e2a71cfa`, `da9bd9e2` | In those roots, services of `b5dafe61` and of `94e9f9b8` were made by their own packages, and upgraded by the manual's steps under load. Each ran twice: stopped, and killed with an input log. Then came two kills and a deploy. All 100 connections, each answer and a volume's files were kept. Each old archive was verified, extracted and restored. |
 | demo | `7bf3aebd` | `./run demo` from a clean clone, with the packages already installed. It passed. |
 
-The audit complained of two things besides stalls. Its judge still looked for "Alone in epoch" in the logs, and so took a slow backup's repeated joins for two senders at once. With the present words, that record has none. And after an outage one old ACK, of the kind that rule 2 allows, came later than the judge's second.
+## After the last fixes
+
+| commit | what ran again | result |
+|---|---|---|
+| `badfd5cc` | The audit's `lasting`, `power` and `planned`, and about six faults each of `warm`, `fast`, `hearing`, `far`, `cores`, `periodic`, `log` and `deaths-keeper`. The ledger's 14 episodes, the rewind, and a script for single rows | No wrong answer, loss or reset. Five trials had stalls over their limit |
+| `87fd9674` | `lasting` and `power`: 26 faults and 67,000 requests beside the background load. The ledger's 12 episodes. The three finds, the package, and the upgrade from `b5dafe61` by a stop | **The audit held P1 to P7.** A single fault stalled clients for at most 1.5 s, and the pair was protected 3.2 s after a power cut. The rest held too |
+
+Commits after `87fd9674` were not checked.
+
+**The audit's other complaints,** each read in its capture or logs:
+
+| complaint | cause |
+|---|---|
+| Stalls of up to 6.3 s, and of 25 s in `warm`, which also had three needless failovers | Starvation, in the two that were read: the replicas logged their waits for a processor throughout. The others were not traced |
+| Two senders at once | The judge still looked for "Alone in epoch" in the logs, and so misread a slow backup's repeated joins. It is mended, and that record then has none |
+| An ACK taken back after an outage | The old ACK that rule 2 allows. It came later than the judge's one second |
+| An ACK and a window taken back in `log` | The keepalive that asks for a timestamp, whose ACK is old by two on purpose. The judge doesn't know it after a FIN, which is not mended |
 
 `previous_release.py` passed 11 of its 12 tests against `b5dafe61`. In the other, the test had left a folder to root that the unit's user needed.
 
@@ -65,14 +81,16 @@ Ten are obsolete: their set-up waits for something that seats have ended, such a
 
 ## The verdicts
 
-A row's commit is that of its record. "By cases" means on `e2a71cfa`, and only for what those cases try.
+A row's commits are those of its records. "By cases" means on `e2a71cfa`, and only for what those cases try.
 
 | ids | verdict |
 |---|---|
 | B1, B2, B3, B5, B14, B15, B17 | held: audit, ledger, demo |
-| B4, F3, D10 | not judged: stalls reached 6.3 s while the replicas waited for processors. The demo's two kills stalled clients for 0.7 s, and the package's for 1.1. After the audit's power cuts the pair was protected within 7 s |
+| B4, D10 | held at small size on `87fd9674`. B4 was missed in starved runs before that |
 | B6, B7, F4 | held: the audit's capture, with all cut and with etcd lost |
-| T1, T2 | T1 held, but for the old ACK above. T2 was not checked |
+| T1 | held, but for the two old ACKs above |
+| O1 to O6, D11 | held for answers, and stalls were not judged: the audit on `badfd5cc`. No network was routed, and no output paced |
+| F5, R1, D13, C4, S3 | held, once each, on `badfd5cc`. S3 only for the socket's mode |
 | F8, F10, F11 | held: audit, ledger. Lost packets were not counted |
 | K1. The other two machines have all that clients were told | held: 29 deaths of a sick machine released nothing alone, and the ledger outlasted the destruction of three lone primaries |
 | K2. An empty or old etcd makes no old state serve | held: ledger, and the mended cases |
@@ -80,13 +98,13 @@ A row's commit is that of its record. "By cases" means on `e2a71cfa`, and only f
 | K4. `restart` keeps the files and the store | held: ledger, mappings, and its case |
 | K5. A rewind serves a state that once was, and can be undone | held: rewind. No secret came twice |
 | K6. Several processes have every promise | held: ledger, mappings, pgbench |
-| G2 | **broken** by the three faults above, and by the lock of a mapped file |
+| G2 | **broken** by the three faults above, which are closed, and still by the two differences of locks |
 | G4, V3, E2, E3 | held: mappings, ledger |
 | N1, N2, N6, D1, D9, D14, C1, C2, C5 | held: audit, ledger, upgrades |
-| C3, D11, E1, E8, E9, E11, E13 | held: upgrades. C3 only on the same machines |
+| C3, E1, E8, E9, E11, E13 | held: upgrades. C3 only on the same machines |
 | A1 | held: package, but with no real systemd |
 | T4 | held: ledger with `--verify`, and its cases |
-| B12, B16, T5, T7, T8, F1, F2, O1, O3, O4, O6, R2 to R6, G1, G3, G5 to G7, A2, A3, A5, S2, S4 to S6, N3, D2, D4 to D8, D12, C6, C7, C9, V2, V5, V9, V11, V12, E4, E6, U1 to U5, M1, M11 | held by cases, in part |
-| B8 to B11, B13, T3, T6, F5 to F7, F9, O2, O5, O7, R1, A4, S1, S3, S7 to S9, N4, N5, D3, D13, C4, C8, C10, V1, V4, V6 to V8, V10, E5, E7, E10, E12, U6, U7, M2 to M10, M12 | not checked. Only the project's own tests hold them |
+| B12, B16, T5, T7, T8, F1, F2, R2 to R6, G1, G3, G5 to G7, A2, A3, A5, S2, S4 to S6, N3, D2, D4 to D8, D12, C6, C7, C9, V2, V5, V9, V11, V12, E4, E6, U1 to U5, M1, M11 | held by cases, in part |
+| B8 to B11, B13, T2, T3, T6, F3, F6, F7, F9, O7, A4, S1, S7 to S9, N4, N5, D3, C8, C10, V1, V4, V6 to V8, V10, E5, E7, E10, E12, U6, U7, M2 to M10, M12 | not checked. Only the project's own tests hold them |
 
-**Not run:** anything at the main load, the six large cases, the cases' variants, the audit's other trials, fresh seeds of the simulator, and `./run test` from the clean clone.
+**Not run:** anything at the main load, the six large cases, the cases' variants, the audit's other trials, the cases on any later code than the table names, fresh seeds of the simulator, and `./run test` from the clean clone.
