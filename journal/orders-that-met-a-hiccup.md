@@ -54,3 +54,5 @@ The other has an older cause, which is left. A demoted primary that gives a newc
 ## What was only starvation
 
 With two or three tests to a core, some loads fell behind from their first second, and stalled for over 2 s with or without their fault. Once both disks and etcd stood still together for 2 s. Nothing was changed for those.
+
+The tightest that is left is `SlowEtcd.test_and_is_in_time_with_storage_too`. Its longest stall is 1,565 ms of 2,000 in the gate, and was 1,648 to 1,877 in six runs with a quarter of its cores stolen. With a fifth stolen and the cores shared as well, it once failed at 2,208. What makes up that stall was not traced.
