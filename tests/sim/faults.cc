@@ -551,6 +551,9 @@ void Faults::play_operator() {
       primary != nullptr && random_.percent(1) &&
       primary->status().note.find("serve-alone") != std::string::npos)
     primary->restore_record(true);
+  // One who has revived a state in haste stays, since a replica that it leaves behind needs help.
+  if (world_.oracle->has_revived() && operator_comes_at_ == kNever)
+    operator_comes_at_ = world_.now();
   if (world_.now() < operator_comes_at_) return;
   operator_comes_at_ = world_.now() + 200ms;
   for (const auto& each : world_.hosts) follow_note(*each);
