@@ -12,4 +12,6 @@ a copy is ended and begun anew, and a replica is given the order to leave, which
 
 **Cost.** Any edit of either file, even of a comment, makes that machine's copies cold for as long as a resync takes. Two small files are read twice a second for each copy.
 
+**Open.** A dropped replica that is kept as a standby can rejoin before its agent's next look, and then keeps the old settings, as a backup that never left does. That showed once, on crowded cores.
+
 **Tests.** `ChangedFiles` in [test_fleet.py](../../tests/system/test_fleet.py).

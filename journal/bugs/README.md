@@ -101,7 +101,7 @@ Those that are open are also in [the known issues](../../docs/known-issues.md). 
 | 84 | [A lost request waits for its client's timer](84-a-lost-request-waits-for-its-clients-timer.md) | **open**, wholly or in part |
 | 85 | [`abreast limits --reload` lifted the server's own limit on descriptors](85-reload-lifted-the-servers-own-limit.md) | fixed |
 | 86 | [A rollback past a fresh start silenced a pair](86-a-rollback-past-a-fresh-start-silenced-a-pair.md) | fixed |
-| 87 | [A fleet's spare filled a place with old settings](87-a-fleets-spare-filled-a-place-with-old-settings.md) | fixed |
+| 87 | [A fleet's spare filled a place with old settings](87-a-fleets-spare-filled-a-place-with-old-settings.md) | **open**, wholly or in part |
 | 88 | [A lone primary whose guest was frozen said that it was serving](88-a-lone-primary-with-a-frozen-guest-said-serving.md) | fixed |
 | 89 | [With no gateway set, one connection from the backup's machine left the pair unprotected for good](89-the-backups-own-machine-was-taken-for-the-gateway.md) | fixed |
 | 90 | [A joiner was enrolled before its open files were checked](90-a-joiner-was-enrolled-before-its-files-were-checked.md) | fixed |

@@ -228,22 +228,34 @@ class ChangedFiles(FleetTest):
     def wait_for_copies(self, lab, spare, copies):
         lab.wait_for(f"{copies}", lambda now: (now["machines"][spare] or {}).get("copies") == copies, 20)
 
-    def assert_newcomer_has_the_change(self, lab, machine, bring_in):
-        """A machine's higher limit applies once it serves."""
+    def fail_over_to_newcomer(self, lab, machine, bring_in):
         with self.service_file(lab).open("a") as file:
             file.write("[guest]\nfiles_mib = 5000\n")
         bring_in()
         lab.wait_for("a new backup", lambda now: now["protected"] and now["backup"] == machine, 20)
         self.assertEqual(self.prove_backup(lab), machine)
+
+    def assert_has_the_change(self, lab, machine):
+        """A machine's higher limit applies once it serves."""
         lab.wait_for("the limit", lambda now: now["machines"][machine]["limits"]["files"]["limit"] == 5000 << 20)
 
     def test_a_warm_spare_fills_a_place_with_the_files_as_they_are_now(self):
         lab = self.start_lab(pairs=1, spares=1)
         [spare] = lab.status()["spares"]
         self.wait_for_copies(lab, spare, {"pair1": "warm"})
-        self.assert_newcomer_has_the_change(lab, spare, lambda: self.kill(lab, "pair1:backup"))
+        self.fail_over_to_newcomer(lab, spare, lambda: self.kill(lab, "pair1:backup"))
+        self.assert_has_the_change(lab, spare)
 
     def test_so_does_a_backup_that_was_dropped(self):
+        lab = self.start_lab(pairs=1, spares=0)
+        first = lab.status()
+        lab.fault("pause backup")
+        lab.wait_new_epoch(first)
+        self.fail_over_to_newcomer(lab, first["backup"], lambda: lab.fault("resume"))
+        with self.known_bug(87):
+            self.assert_has_the_change(lab, first["backup"])
+
+    def test_and_one_whose_link_comes_back_later(self):
         lab = self.start_lab(pairs=1, spares=0)
         first = lab.status()
         lab.fault("pause backup")
@@ -256,7 +268,8 @@ class ChangedFiles(FleetTest):
             lab.wait_for("its replica's end", lambda _: "Left pair1" in lab.log(first["backup"]), 20)
             lab.fault("heal")
 
-        self.assert_newcomer_has_the_change(lab, first["backup"], wake)
+        self.fail_over_to_newcomer(lab, first["backup"], wake)
+        self.assert_has_the_change(lab, first["backup"])
 
     def test_a_signal_needs_no_program_in_the_machines_file(self):
         lab = self.start_lab(pairs=1, spares=0)
