@@ -48,8 +48,8 @@ The other has an older cause, which is left. A demoted primary that gives a newc
 - `test_doctor` read the refused calls once, right after the answer. A guest publishes them just after that.
 - `test_keepers` took the last of the status's seats for the keeper's. They are in the order in which they were taken.
 - A full keeper tries again each second, and says nothing of its room until it is full once more. The test read its status once.
-- A fleet's dropped backup whose files had changed was expected to leave. Its agent's order came 20 ms after the drop, and its own join 50 ms, so either could be first. One that is back first keeps its settings, as any backup does. The test now keeps the link cut until it has left.
-- The save under churn twice lost its primary for standing still, on four cores that it shared. It has eight.
+- A fleet's dropped backup whose files had changed was expected to leave. Its agent's order came 20 ms after the drop, and its own join 50 ms, so either could be first. One that is back first keeps its old settings, so bug 87 is open again, and that wait is marked. A second test keeps the link cut until it has left.
+- The save under churn twice lost its primary for standing still, on four cores that it shared. More cores would have eased the test, so it keeps its four.
 
 ## What was only starvation
 
