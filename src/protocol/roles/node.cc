@@ -524,7 +524,10 @@ Status Node::status() const {
     status.serving = false;
     status.note = kTwoSeatsAreDown;
   }
-  if (replica_.leaving && !status.is_protected) status.note = kWaitingToLeave;
+  if (replica_.leaving && !status.is_protected) {
+    status.note = lacks_second_seat() ? fmt::format("{} {}", kWaitingToLeave, kTwoSeatsAreDown)
+                                      : kWaitingToLeave;
+  }
   if (replica_.session && replica_.session->trust() != ArbiterSession::Trust::kSound) {
     status.is_protected = false;
     status.record_lost = true;
