@@ -481,3 +481,5 @@ Those that are open are also in [the known issues](../../docs/known-issues.md). 
 | 1310 | [A primary that has begun a claim never puts its record back](1310-a-primary-with-a-claim-never-puts-its-record-back.md) | fixed |
 | 1311 | [A revival at a forked etcd leaves two primaries](1311-a-revival-at-a-forked-etcd-leaves-two-primaries.md) | fixed |
 | 1312 | [A switchover between two restarts never ends](1312-a-switchover-between-two-restarts-never-ends.md) | **open**, wholly or in part |
+| 1313 | [A disk that was put back serves beside one that can't write](1313-a-disk-that-was-put-back-serves-beside-a-full-one.md) | **open**, wholly or in part |
+| 1314 | [The simulator misses a destroyed machine's build](1314-the-simulator-counts-a-destroyed-machines-build.md) | **open**, wholly or in part |
