@@ -25,7 +25,7 @@ The price of the second is that a lone primary which is overloaded beside a keep
 
 ## What each gains by itself
 
-Neither was timed on real programs by itself.
+Neither was timed on real programs by itself. [On separate machines](separate-machines-again.md) the first was used twice, and the second never.
 
 - The first, in `SlowJoinerTest`: the loser joins 10 to 12 s after it is back, where it never did. The planted `slow_joiner_stays` fails that.
 - The second, in `JoinerIsOutrun`: at half a core of load, input waits under 1.3 s for a minute, and the guest is still held for over a third of the time.
