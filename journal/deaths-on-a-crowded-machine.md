@@ -18,3 +18,5 @@ Each ran once, on `274b5465`, by `./run audit TRIAL --seed 882692`. It had four 
 - `deaths-cold` had two spells. In the second, a mute primary was replaced and rejoined at once. Its successor was then found to keep standing still, so the mute machine took the service back, and was killed. The first was not traced.
 
 `main-deaths` and `main-deaths-in-memory` need 16 quiet cores, and were not run. [An earlier check](a-check-of-the-promises-before-0.3.0.md) has a whole run of `deaths-keeper`.
+
+The stalls of a kill at the main load were not timed on a quiet machine. [Separate machines](separate-machines-again.md#faults) have one run of each fault.
