@@ -31,7 +31,7 @@ and older ones keep the words of their day. [The bugs](bugs/README.md) have a fo
 | **Storage** | [restore points](a-restore-point-is-a-second-name.md), [rewinding](a-rewind-is-one-swap.md), [an ended history](an-ended-history-stays-in-the-store.md), [a replay is exact](a-replay-is-exact.md), [a redo log of the shadow](a-redo-log-of-the-shadow.md), [where output waits](output-waits-behind-the-comparator.md), [overlapping checkpoints](checkpoints-for-the-disks-overlap.md), [overwriting, and words](a-store-overwrites-its-files.md), [direct writes](one-direct-write-for-each-sync.md), [threads that stay awake](threads-stay-awake-between-commits.md), [coming back from a disk](coming-back-from-a-disk.md), [the input log](the-input-log.md), [one judge of the latest state](one-judge-of-the-latest-state.md), [trying a crash](a-crash-is-tried-by-splitting-its-input.md) |
 | **The guest** | [a server's own bug](a-servers-own-bug-costs-no-more-than-on-linux.md), [data belongs in a volume](data-belongs-in-a-volume.md), [the mount's contract](the-mounts-contract.md), [a mount hides no new file](a-mount-hides-no-new-file.md), [a process as an image](a-process-as-an-image.md), [driving lwIP](driving-lwip.md), [its stack](one-object-holds-tcp.md), [buffer pools](buffers-are-lent-from-pools.md), [entropy and TLS](entropy-that-never-repeats.md), [threads](threads-that-take-turns.md), [several cores](a-process-for-each-core.md), [their review](a-review-of-several-cores.md), [short stretches](short-stretches-stay-on-core-0.md), [their stacks](a-stack-for-each-threads-calls.md), [hangs](a-hang-that-finishes-batches.md), [guard pages](guard-pages.md), [a sparse image](a-sparse-image-counted-by-its-pages.md), [a page freed twice](a-page-was-freed-twice.md), [files](files-in-the-image.md), [one node for each file](one-node-for-each-file.md), [one owner for each path](one-owner-for-each-path.md), [fatal refusals](which-refusals-are-fatal.md), [a small signal stack](a-small-signal-stack-gets-a-stand-in.md), [stray signals](stray-signals-are-dropped.md), [clocks](a-monotonic-stamp-and-a-settable-time-of-day.md), [large files](large-files-are-compared-as-they-are-read.md), [a lone primary's](a-lone-primary-copies-what-it-opens.md), [bad pointers](a-call-that-faults-is-abandoned.md), [the mount](a-mount-is-a-tcp-client.md), [a restart](a-restart-is-a-recovery-with-a-new-guest.md), [our own TCP](a-tcp-of-our-own.md), [a twin that rests](the-twin-rests-in-a-storm.md), [the sale load](what-stops-the-sale-load.md), [overlap in a rest](checkpoints-overlap-while-the-twin-rests.md), [leases](cores-serve-calls-from-leases.md), [races](races-are-left-to-checkpoints.md) |
 | **Real gateways** | [bulk transfers](bulk-transfers-on-long-paths.md), [Go](go-servers.md), [`execve`](execve-in-the-runtime.md), [several processes](processes-in-slots.md), [a process object](a-process-object.md), [their IDs in a revival](only-generators-see-a-new-process-id.md), [their writes](scanning-the-vessels-that-ran.md) |
-| **Speed** | [where the main load's time goes](where-the-main-loads-time-goes.md), [a watch on the address space's lock](a-watch-on-the-address-spaces-lock.md), [what a pause holds](what-a-pause-holds.md), [cuts at the disk's pace](cuts-follow-the-disk.md), [what answers wait for](timing-what-answers-wait-for.md), [the baseline](baseline.md), [what limits one core](what-limits-a-pair-of-one-core.md), [real servers](real-servers-against-their-bare-rates.md), [runs while the primary released](runs-while-the-primary-released.md), [runs on a host that was not always calm](runs-on-a-host-that-was-not-always-calm.md), [finding dirty pages](finding-dirty-pages.md), [noting lines](the-runtime-notes-lines.md), [checkpoint spacing](checkpoint-spacing.md), [heavy dirtying](heavy-dirtying.md), [batched write-protect](sweeps.md), [parallel streams](lanes.md), [overload](overload.md), [a backup that skips](a-backup-that-skips.md), [resyncing under load](joining-under-load.md), [a resync outlasts a pause](a-resync-outlasts-a-pause.md), [a flood's SYN-ACKs wait](syn-acks-of-a-flood-wait.md), [a slow disk stops the arbiter](a-slow-disk-stops-the-arbiter.md), [a warm spare](a-warm-spare.md), [a cheaper request](a-cheaper-request.md), [more senders](more-senders-when-two-fall-behind.md), [patching stores](patching-stores.md), [patched loops](a-loop-notes-each-page-once.md), [a backlog before a cut](a-backlog-is-worked-off-before-a-cut.md), [a thread gives way](a-thread-with-a-backlog-gives-way.md), [a guest's turns](a-turn-answers-all-that-waited.md), [runs before storage](runs-before-storage.md), [a checkpoint's steps](where-a-checkpoints-time-goes.md) |
+| **Speed** | [where the main load's time goes](where-the-main-loads-time-goes.md), [a watch on the address space's lock](a-watch-on-the-address-spaces-lock.md), [what a pause holds](what-a-pause-holds.md), [cuts at the disk's pace](cuts-follow-the-disk.md), [the slow seconds](where-the-slow-seconds-come-from.md), [what answers wait for](timing-what-answers-wait-for.md), [the baseline](baseline.md), [what limits one core](what-limits-a-pair-of-one-core.md), [real servers](real-servers-against-their-bare-rates.md), [runs while the primary released](runs-while-the-primary-released.md), [runs on a host that was not always calm](runs-on-a-host-that-was-not-always-calm.md), [finding dirty pages](finding-dirty-pages.md), [noting lines](the-runtime-notes-lines.md), [checkpoint spacing](checkpoint-spacing.md), [heavy dirtying](heavy-dirtying.md), [batched write-protect](sweeps.md), [parallel streams](lanes.md), [overload](overload.md), [a backup that skips](a-backup-that-skips.md), [resyncing under load](joining-under-load.md), [a resync outlasts a pause](a-resync-outlasts-a-pause.md), [a flood's SYN-ACKs wait](syn-acks-of-a-flood-wait.md), [a slow disk stops the arbiter](a-slow-disk-stops-the-arbiter.md), [a warm spare](a-warm-spare.md), [a cheaper request](a-cheaper-request.md), [more senders](more-senders-when-two-fall-behind.md), [patching stores](patching-stores.md), [patched loops](a-loop-notes-each-page-once.md), [a backlog before a cut](a-backlog-is-worked-off-before-a-cut.md), [a thread gives way](a-thread-with-a-backlog-gives-way.md), [a guest's turns](a-turn-answers-all-that-waited.md), [runs before storage](runs-before-storage.md), [a checkpoint's steps](where-a-checkpoints-time-goes.md) |
 | **Separate machines** | [what was measured there](separate-machines.md), [and again](separate-machines-again.md), [an overlay](an-overlay-for-routed-networks.md), [the next hop](next-hops-follow-arp.md), [path MTU](icmp-is-numbered-input.md), [what protected means](protected-means-a-takeover-would-work.md), [unlike processors](unlike-processors.md), [gathering input](gathering-input.md), [sending words](sending-words-not-lines.md), [deferred and compressed deltas](deltas-are-deferred-and-compressed.md), [a primary that can't hear](a-primary-that-cannot-hear.md), [pacing a release](pacing-a-release.md), [throttling a resync](a-copy-that-gives-way.md), [a lock](a-lock-that-silenced-the-primary.md), [a full network](when-the-network-is-full.md), [Reno](the-link-uses-reno.md), [one slow path](one-slow-path.md), [input through an outage](input-outlasts-an-outage.md), [runs on tried machines](runs-on-machines-that-were-tried-first.md), [and on machines as they came](runs-on-machines-as-they-came.md), [and on machines whose paths dipped](runs-on-machines-whose-paths-dipped.md), [their summary](runs-on-machines-before-storage.md), [storage and a spare](storage-on-separate-machines.md), [keepers](keepers-on-separate-machines.md) |
 | **Operating** | [the operator's probe](the-operators-probe-only-tells.md), [orders that met a hiccup](orders-that-met-a-hiccup.md), [the storage key](the-storage-key.md), [deploys](a-deploy-changes-the-process-and-not-the-image.md), [handing sockets over](sockets-pass-in-tcps-own-terms.md), [upgrades](the-newer-release-adapts.md), [the manual, tried](each-change-from-the-manual-alone.md), [stopping](stopping-is-a-planned-power-cut.md), [logs drop lines](logs-drop-lines-and-never-wait.md), [limits in the image](limits-live-in-the-image.md), [running under systemd](running-under-systemd.md), [is the state really lost?](is-the-state-really-lost.md), [a long period](a-long-period.md), [revival](revival-of-a-stale-state.md) |
 | **Fleets** | [claiming places](claiming-places.md), [fifty pairs, and a thousand](a-thousand-pairs.md) |

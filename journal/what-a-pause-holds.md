@@ -36,4 +36,4 @@ The pauses of `headroom` add up to a tenth of the time, and yet cuts are rare. A
 That was decided when only the connections that differ waited for a cut. With storage every answer does.
 This cause is from reading the code, and fits the figures. It was not traced.
 
-**To try next:** where the sink writes, let `ImageSender::await_protect` order the sweep at once, as it does while the twin rests. Time `churn` with it, since the wait is what spares such a guest. That has not been written, and `max-rate` has not been run.
+**To try next:** where the sink writes, let `ImageSender::await_protect` order the sweep at once, as it does while the twin rests. Time `churn` with it, since the wait is what spares such a guest. [That was done later](where-the-slow-seconds-come-from.md#a-cut-for-the-disks-orders-its-sweep).
