@@ -36,7 +36,7 @@ and older ones keep the words of their day. [The bugs](bugs/README.md) have a fo
 | **Operating** | [the operator's probe](the-operators-probe-only-tells.md), [orders that met a hiccup](orders-that-met-a-hiccup.md), [the storage key](the-storage-key.md), [deploys](a-deploy-changes-the-process-and-not-the-image.md), [handing sockets over](sockets-pass-in-tcps-own-terms.md), [upgrades](the-newer-release-adapts.md), [the manual, tried](each-change-from-the-manual-alone.md), [stopping](stopping-is-a-planned-power-cut.md), [logs drop lines](logs-drop-lines-and-never-wait.md), [limits in the image](limits-live-in-the-image.md), [running under systemd](running-under-systemd.md), [is the state really lost?](is-the-state-really-lost.md), [a long period](a-long-period.md), [revival](revival-of-a-stale-state.md) |
 | **Fleets** | [claiming places](claiming-places.md), [fifty pairs, and a thousand](a-thousand-pairs.md) |
 | **I/O and tools** | [HTTP](http-beside-the-main-loop.md), [link, port and etcd](link-packet-port-and-etcd-client.md), [the lab's network](the-labs-network.md), [the lab's disks](the-labs-disks.md), [one queue for a machine](one-queue-for-each-machine.md), [checking every answer](checking-every-answer-as-it-comes.md), [strangers](peers-show-a-pass-before-the-handshake.md) |
-| **Evidence** | [a test of the faster path](a-test-of-the-faster-path.md), [deaths on a crowded machine](deaths-on-a-crowded-machine.md), [chance failures](chance-failures-of-the-later-tests.md), [three failures of the gate](three-failures-beside-the-faster-path.md), [a reading of restarts, volumes and replays](a-reading-of-restarts-volumes-and-replays.md), [a review of the changed tests](a-review-of-the-changed-tests.md), [the gate keeps its verdicts](the-gate-keeps-its-verdicts.md), [a review of it, and of two limits](a-review-of-the-gate-and-two-limits.md), [the phases of the gate](the-gates-phases.md), [its failures](the-gate-explains-its-failures.md), [the check at `bcbca326`](a-check-of-the-promises-at-bcbca326.md), [at `af10064e`](a-check-of-the-promises-at-af10064e.md), [at `d448d301`](a-check-of-the-promises-at-d448d301.md), [at `d9eda699`](a-check-of-the-promises-at-d9eda699.md), [before 0.3.0](a-check-of-the-promises-before-0.3.0.md), [the closing checks](the-closing-checks.md), [the two gates' runs](runs-for-the-two-gates.md), [the operator's commands](checking-the-operators-commands.md), [rule 25, asserted and proved](the-gate-of-rule-25.md), [changed tests, read by others](the-changed-tests-read-by-others.md), [power cuts audited](auditing-power-cuts.md), [storage, pairing and volumes checked](an-independent-check-of-storage-pairing-and-volumes.md), [the check before 0.2.0](an-independent-check-before-0.2.0.md), [simulator](simulator.md), [scripted runs](scripted-runs.md), [an excuse reviewed](the-excuse-that-no-evidence-was-left.md), [its checks of overload](the-overloaded-simulator-is-strict-again.md), [changed tests](reviewing-changed-tests.md), [a verified pair that lost its backup](the-wait-for-a-reply-follows-the-hold-limit.md), [a start that held a core](nothing-holds-a-core-while-it-starts.md), [its rare failures](only-the-queue-probe-asks-in-the-services-name.md), [three unit tests that found bugs](three-rare-test-failures-were-bugs.md), [model](spin-model.md), [of three machines](a-model-of-three-machines.md), [fault tests](fault-tests.md), [fuzzing](fuzzing.md), [planted bugs](planted-bugs-are-patches.md), [independent review](independent-review.md), [auditing the chain](auditing-the-chain.md), [reading the runtime whole](reading-the-runtime-whole.md), [attacking the fixes](files-count-their-pages-and-keep-their-numbers.md), [pairs and disks](simulating-pairs-and-disks.md), [the last fresh seeds](tracing-the-last-fresh-seeds.md), [those before 0.2.0](fresh-seeds-before-0.2.0.md), [the runs for 0.2.0](runs-for-0.2.0.md), [and for 0.3.0](runs-for-0.3.0.md) |
+| **Evidence** | [a test of the faster path](a-test-of-the-faster-path.md), [200,000 fresh seeds](fresh-seeds-before-0.3.0.md), [deaths on a crowded machine](deaths-on-a-crowded-machine.md), [chance failures](chance-failures-of-the-later-tests.md), [three failures of the gate](three-failures-beside-the-faster-path.md), [a reading of restarts, volumes and replays](a-reading-of-restarts-volumes-and-replays.md), [a review of the changed tests](a-review-of-the-changed-tests.md), [the gate keeps its verdicts](the-gate-keeps-its-verdicts.md), [a review of it, and of two limits](a-review-of-the-gate-and-two-limits.md), [the phases of the gate](the-gates-phases.md), [its failures](the-gate-explains-its-failures.md), [the check at `bcbca326`](a-check-of-the-promises-at-bcbca326.md), [at `af10064e`](a-check-of-the-promises-at-af10064e.md), [at `d448d301`](a-check-of-the-promises-at-d448d301.md), [at `d9eda699`](a-check-of-the-promises-at-d9eda699.md), [before 0.3.0](a-check-of-the-promises-before-0.3.0.md), [the closing checks](the-closing-checks.md), [the two gates' runs](runs-for-the-two-gates.md), [the operator's commands](checking-the-operators-commands.md), [rule 25, asserted and proved](the-gate-of-rule-25.md), [changed tests, read by others](the-changed-tests-read-by-others.md), [power cuts audited](auditing-power-cuts.md), [storage, pairing and volumes checked](an-independent-check-of-storage-pairing-and-volumes.md), [the check before 0.2.0](an-independent-check-before-0.2.0.md), [simulator](simulator.md), [scripted runs](scripted-runs.md), [an excuse reviewed](the-excuse-that-no-evidence-was-left.md), [its checks of overload](the-overloaded-simulator-is-strict-again.md), [changed tests](reviewing-changed-tests.md), [a verified pair that lost its backup](the-wait-for-a-reply-follows-the-hold-limit.md), [a start that held a core](nothing-holds-a-core-while-it-starts.md), [its rare failures](only-the-queue-probe-asks-in-the-services-name.md), [three unit tests that found bugs](three-rare-test-failures-were-bugs.md), [model](spin-model.md), [of three machines](a-model-of-three-machines.md), [fault tests](fault-tests.md), [fuzzing](fuzzing.md), [planted bugs](planted-bugs-are-patches.md), [independent review](independent-review.md), [auditing the chain](auditing-the-chain.md), [reading the runtime whole](reading-the-runtime-whole.md), [attacking the fixes](files-count-their-pages-and-keep-their-numbers.md), [pairs and disks](simulating-pairs-and-disks.md), [the last fresh seeds](tracing-the-last-fresh-seeds.md), [those before 0.2.0](fresh-seeds-before-0.2.0.md), [the runs for 0.2.0](runs-for-0.2.0.md), [and for 0.3.0](runs-for-0.3.0.md) |
 | **Bugs** | [every bug, fixed or open](bugs/README.md), [the list of promises and each check of it](promises.md), [what the fixes cost](what-the-fixes-cost.md) |
 
 **The commits between `4a87159` and `22a420c` are lost,** and `22a420c` is their sum. Entries and documents of that time still name them, so those figures can't be
