@@ -108,3 +108,9 @@ A row's commits are those of its records. "By cases" means on `e2a71cfa`, and on
 | B8 to B11, B13, T2, T3, T6, F3, F6, F7, F9, O7, A4, S1, S7 to S9, N4, N5, D3, C8, C10, V1, V4, V6 to V8, V10, E5, E7, E10, E12, U6, U7, M2 to M10, M12 | not checked. Only the project's own tests hold them |
 
 **Not run:** anything at the main load, the six large cases, the cases' variants, the audit's other trials, the cases on any later code than the table names, fresh seeds of the simulator, and `./run test` from the clean clone.
+
+## The small cases again, on the last code
+
+On the code of `474995a2`, ten at a time, 174 of the 187 held. Ten of the rest are the obsolete ones above, and two are bugs 9 and 107.
+
+The last is `busy-primary-waits-for-dead-backup`, which then failed in one of eight more runs, in lockstep. The primary's server had a busy thread, and the backup was killed 0.45 s later. Nine seconds on, that primary was alone in epoch 3 and said "Waiting for a lease". It is not traced, nor is it known whether earlier commits do the same: the case held in its one run on `e2a71cfa`.
