@@ -288,6 +288,16 @@ TEST(ThinLine, IsNotFilledWithRepeatsOfLargeAnswersOrOfSmallOnes) {
   }
 }
 
+TEST_F(RealClient, IsNotSentTheRestOfAFlightThatTimedOutAsEagerlyAsALoneAnswer) {
+  client.send("send 10000\n");
+  client.run();
+  guest.wait(3500ms);
+  client.acknowledge(size_t{6} * 1460);
+  guest.run();
+  EXPECT_THAT(guest.wait(1500ms).packets, IsEmpty());
+  EXPECT_THAT(guest.wait(3s).packets, testing::Not(IsEmpty()));
+}
+
 TEST_F(RealClient, GetsItsShortTimerBackAfterAnOutageOfThePair) {
   client.send("send 10000\n");
   guest.run();

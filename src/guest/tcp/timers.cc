@@ -143,8 +143,13 @@ int64_t Timers::retransmission_timeout_ns(const Connection& connection) const {
     return kFirstPatientSynAckTimeoutNs << late;
   }
   const int64_t timeout_ns = round_trip::timeout_ns(connection);
+  // The last whole segments of a flight that has timed out are no lone answer.
+  const KeptSegment* oldest = block.unacknowledged.oldest();
+  const bool is_rest_of_flight = connection.backoff > connection.retransmissions &&
+                                 precedes(block.acknowledged_end, block.recovery_end) &&
+                                 oldest != nullptr && oldest->sequence == block.acknowledged_end;
   // A SYN-ACK has only a few repeats, which must not be used up so soon.
-  bool thin = !block.is_syn_received() &&
+  bool thin = !block.is_syn_received() && !is_rest_of_flight &&
               connection.outstanding() <= kMaxThinSegments * block.mss && repeat_budget_.has_room();
   const int doublings = connection.backoff - (thin ? kThinRepeatsWithoutBackoff - 1 : 0);
   const int64_t longest_ns = !block.only_probes() ? kLongestTimeoutNs
