@@ -24,13 +24,16 @@ bool comes_true(const std::function<bool()>& condition) {
   return true;
 }
 
-class PointTakerTest : public testing::Test {
+// As a base, it is removed only once the threads that work in it have ended.
+class InAPointsFolder : public testing::Test {
  protected:
-  ~PointTakerTest() override {
-    taker_.reset();
-    fs::remove_all(path_);
-  }
+  ~InAPointsFolder() override { fs::remove_all(path_); }
 
+  const fs::path path_ = fs::temp_directory_path() / ("abreast-points-" + std::to_string(getpid()));
+};
+
+class PointTakerTest : public InAPointsFolder {
+ protected:
   void start(PointRules rules = {.every = 1h, .greatest_age = 1h}) {
     taker_.emplace(path_, rules);
     folder_.before_removal = [this] { taker_->await_links(); };
@@ -51,7 +54,6 @@ class PointTakerTest : public testing::Test {
     return comes_true([&] { return batches() == wanted; });
   }
 
-  const fs::path path_ = fs::temp_directory_path() / ("abreast-points-" + std::to_string(getpid()));
   Folder folder_{path_};
   const PointsFolder points_{path_};
   std::optional<PointTaker> taker_;
