@@ -18,6 +18,8 @@ class KeeperThreadsTest : public testing::TestWithParam<bool> {
  protected:
   ~KeeperThreadsTest() override {
     connect(nullptr, nullptr);
+    keeper_.reset();
+    primary_.reset();
     std::filesystem::remove_all(folder_);
   }
 
